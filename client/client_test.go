@@ -172,7 +172,7 @@ func TestUnknownErrorCarriesRequestID(t *testing.T) {
 	}
 }
 
-// A Resolve of the hold's ID answers applied, which a caller would take for the outcome of the Capture.
+// A Resolve of the Hold with that ID answers applied, which a caller would take for the outcome of the Capture.
 func TestUnknownCaptureOffersNoIDToResolve(t *testing.T) {
 	cluster, c := startCluster(t)
 	cluster.ListReplicas(testKey)[0].SetScript(func(*routertest.Call) { go c.Close() })

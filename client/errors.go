@@ -21,8 +21,7 @@ var (
 	// ErrResourceExhausted reports overload, or a memory or disk limit. The call never takes effect.
 	ErrResourceExhausted = errors.New("resource_exhausted")
 	// ErrUnknown reports a write that may have been applied, or may yet be. To learn its outcome,
-	// repeat the call with the RequestID of the [Error] or the same idempotency key, or call Resolve.
-	// Only a repeat settles a Capture or a Void.
+	// repeat the call with the RequestID of the [Error] or the same idempotency key, or pass that request to Resolve.
 	ErrUnknown = errors.New("unknown")
 	// ErrFailedPrecondition reports a request ID that has expired, or an identity that was used
 	// with other arguments. An earlier call with that identity may have been applied.
@@ -37,8 +36,10 @@ type Error struct {
 	Reason  string
 	Message string
 	// RequestID identifies the write for a repeat or a Resolve. It is zero for a read, for a write with an
-	// idempotency key, and for a Capture or a Void, whose hold a Resolve would describe.
+	// idempotency key, and for a Capture or a Void, which have the identity of their hold.
 	RequestID RequestID
+	// Request is the [UpdateRequest] to pass to Resolve after an Update has failed with ErrUnknown. It is otherwise nil.
+	Request Write
 	// Cause is the context's error if the context ended the call.
 	Cause error
 }

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"time"
+
 	"bunting.example/wqkv/internal/core/command"
 )
 
@@ -54,7 +56,10 @@ type preparedWrite struct {
 	needsRequestID bool
 }
 
-func (w *preparedWrite) setIdentity(id RequestID, idempotencyKey string) {
+func (w *preparedWrite) setIdentity(id RequestID, idempotencyKey string, firstSentAt time.Time) {
+	if !firstSentAt.IsZero() {
+		w.FirstSentMs = firstSentAt.UnixMilli()
+	}
 	switch hasID := id != (RequestID{}); {
 	case hasID && idempotencyKey != "":
 		w.noteError(command.ErrTwoIdentities)

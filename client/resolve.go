@@ -2,20 +2,30 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
-
-	"bunting.example/wqkv/internal/core/command"
 )
 
-// ResolveRequest names an earlier write by its key and by one of RequestID and IdempotencyKey.
-type ResolveRequest struct {
-	// Key is the key of the write, which is From for a Transfer.
-	Key            string
-	RequestID      RequestID
-	IdempotencyKey string
-	// FirstSentAt goes with IdempotencyKey, and is not after the write's first send. If it is zero, a write
-	// without a record is OutcomeExpired once the key's shard has forgotten any idempotency key.
-	FirstSentAt time.Time
+// Write is a request that [Client.Resolve] can settle: a [PutRequest], [DeleteRequest], [AddRequest], [CaptureRequest],
+// [VoidRequest], [UpdateRequest], or a [TransferRequest], which stands for a Hold if it has a HoldTimeout.
+type Write interface{ prepareResolve() preparedWrite }
+
+func (r PutRequest) prepareResolve() preparedWrite    { return r.prepareWrite().convertToResolve() }
+func (r DeleteRequest) prepareResolve() preparedWrite { return r.prepareWrite().convertToResolve() }
+func (r AddRequest) prepareResolve() preparedWrite    { return r.prepareWrite().convertToResolve() }
+func (r TransferRequest) prepareResolve() preparedWrite {
+	return r.prepareTransfer(r.HoldTimeout != 0).convertToResolve()
+}
+func (r CaptureRequest) prepareResolve() preparedWrite { return r.prepareWrite().convertToResolve() }
+func (r VoidRequest) prepareResolve() preparedWrite    { return r.prepareWrite().convertToResolve() }
+
+// convertToResolve refuses a write whose request had no identity, since a new one would be reported as canceled.
+func (w preparedWrite) convertToResolve() preparedWrite {
+	if w.needsRequestID {
+		w.noteError(errors.New("the write has neither RequestID nor IdempotencyKey; a generated RequestID is in its Error"))
+	}
+	w.Command = w.BuildResolve()
+	return w
 }
 
 // Outcome is what has become of a write.
@@ -28,7 +38,7 @@ const (
 	OutcomeRejected Outcome = "rejected"
 	// OutcomeCanceled means that the write had not arrived, and never takes effect. A new attempt needs a new identity.
 	OutcomeCanceled Outcome = "canceled"
-	// OutcomePending means that the write is a transfer whose amount is in transit. Ask again.
+	// OutcomePending means that the write is a transfer or a capture whose amount is in transit. Ask again.
 	OutcomePending Outcome = "pending"
 	// OutcomeExpired means that the outcome may have been forgotten.
 	OutcomeExpired Outcome = "expired"
@@ -41,30 +51,30 @@ type ResolveResult struct {
 	Reason  Reason
 	Version uint64
 	Balance int64
+	// ExpiresAt is as in [WriteResult].
+	ExpiresAt time.Time
 }
 
-// Resolve settles a write that has failed, or whose result was lost: it returns the first outcome, or
-// cancels the write so that no delayed copy can apply. It needs only the write's identity, so it also
-// settles an Update, by the RequestID of its [Error]. After an error, call it again.
-// For a hold it describes the opening, never a Capture or a Void.
-func (c *Client) Resolve(ctx context.Context, request ResolveRequest) (ResolveResult, error) {
-	resolve := preparedWrite{Command: command.Command{
-		Kind: command.Resolve, Key: []byte(request.Key), FirstSentMs: convertFirstSend(request.FirstSentAt),
-	}}
-	if resolve.setIdentity(request.RequestID, request.IdempotencyKey); resolve.err != nil {
+// Resolve settles a write that has failed, or whose result was lost: it returns the first outcome, or cancels the
+// write so that no delayed copy can apply. It never applies the write. After an error, call it again.
+//
+// write is the request as it was sent. If the client generated its request ID, set RequestID from the [Error].
+// For an Update, pass the Request of the Error. If the identity was used with other arguments, the error is
+// [ErrFailedPrecondition]. A canceled Capture leaves its hold open for a Void, and the reverse.
+func (c *Client) Resolve(ctx context.Context, write Write) (ResolveResult, error) {
+	if write == nil {
+		return ResolveResult{}, &Error{Class: ErrInvalidArgument, Message: "write is nil, expected the original request"}
+	}
+	resolve := write.prepareResolve()
+	if resolve.err != nil {
 		return ResolveResult{}, resolve.err
 	}
 	result, err := c.router.Do(ctx, &resolve.Command)
 	if err != nil {
 		return ResolveResult{}, convertError(err)
 	}
-	return ResolveResult{Outcome(result.GetResolveOutcome()), Reason(result.GetRejection()), result.Version, result.Balance}, nil
-}
-
-// convertFirstSend returns firstSentAt in Unix milliseconds, or 0 if it is unset.
-func convertFirstSend(firstSentAt time.Time) int64 {
-	if firstSentAt.IsZero() {
-		return 0
-	}
-	return firstSentAt.UnixMilli()
+	return ResolveResult{
+		Outcome: Outcome(result.GetResolveOutcome()), Reason: Reason(result.GetRejection()),
+		Version: result.Version, Balance: result.Balance, ExpiresAt: convertExpiresAt(&result),
+	}, nil
 }

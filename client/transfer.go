@@ -21,6 +21,8 @@ type TransferRequest struct {
 	// RequestID is generated if it is zero and IdempotencyKey, which is scoped to From, is empty.
 	RequestID      RequestID
 	IdempotencyKey string
+	// FirstSentAt is as in [PutRequest].
+	FirstSentAt time.Time
 }
 
 // CaptureRequest names a hold by From and by the identity of its Hold. Exactly one of Amount and CaptureAll is required.
@@ -71,7 +73,7 @@ func (r *TransferRequest) prepareTransfer(isHold bool) preparedWrite {
 		Kind: command.Transfer, Key: []byte(r.From),
 		Transfer: command.TransferArguments{Destination: []byte(r.To), Amount: r.Amount, MinBalance: r.MinBalance},
 	}}
-	write.setIdentity(r.RequestID, r.IdempotencyKey)
+	write.setIdentity(r.RequestID, r.IdempotencyKey, r.FirstSentAt)
 	if isHold {
 		write.noteError(write.SetHoldTimeout(r.HoldTimeout))
 	} else if r.HoldTimeout != 0 {
@@ -82,18 +84,18 @@ func (r *TransferRequest) prepareTransfer(isHold bool) preparedWrite {
 
 func (r *CaptureRequest) prepareWrite() preparedWrite {
 	write := preparedWrite{Command: command.Command{
-		Kind: command.Capture, Key: []byte(r.From), FirstSentMs: convertFirstSend(r.FirstSentAt),
+		Kind: command.Capture, Key: []byte(r.From),
 	}}
-	write.setIdentity(r.RequestID, r.IdempotencyKey)
+	write.setIdentity(r.RequestID, r.IdempotencyKey, r.FirstSentAt)
 	write.noteError(write.SetCaptureAmount(r.Amount, r.CaptureAll))
 	return write
 }
 
 func (r *VoidRequest) prepareWrite() preparedWrite {
 	write := preparedWrite{Command: command.Command{
-		Kind: command.Void, Key: []byte(r.From), FirstSentMs: convertFirstSend(r.FirstSentAt),
+		Kind: command.Void, Key: []byte(r.From),
 	}}
-	write.setIdentity(r.RequestID, r.IdempotencyKey)
+	write.setIdentity(r.RequestID, r.IdempotencyKey, r.FirstSentAt)
 	return write
 }
 
@@ -110,12 +112,12 @@ func (c *Client) Hold(ctx context.Context, request TransferRequest) (WriteResult
 	return c.write(ctx, request.prepareTransfer(true))
 }
 
-// Capture moves a held amount to the hold's destination. A repeat returns the first outcome, so repeat it after an error.
+// Capture moves a held amount to the hold's destination. A repeat returns the first outcome.
 func (c *Client) Capture(ctx context.Context, request CaptureRequest) (WriteResult, error) {
 	return c.write(ctx, request.prepareWrite())
 }
 
-// Void returns a held amount to its source. A repeat returns the first outcome, so repeat it after an error.
+// Void returns a held amount to its source. A repeat returns the first outcome.
 func (c *Client) Void(ctx context.Context, request VoidRequest) (WriteResult, error) {
 	return c.write(ctx, request.prepareWrite())
 }

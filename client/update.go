@@ -25,6 +25,7 @@ type updateQueue struct{ calls []*updateCall }
 
 // updateCall is one caller of Update.
 type updateCall struct {
+	key      string
 	update   UpdateFunc
 	deadline time.Time
 	done     chan struct{}
@@ -52,7 +53,7 @@ func (p updatePanic) Error() string { return fmt.Sprint("the update function pan
 //
 // An error of update is returned as it is, once the value that caused it is known
 // to be real. ErrUnknown means that the call ended while its write was
-// unresolved: pass key and the RequestID of the [Error] to [Client.Resolve], and
+// unresolved: pass the Request of the [Error] to [Client.Resolve], and
 // repeat the Update only if the outcome is rejected or canceled. With any other
 // error the change is never applied.
 func (c *Client) Update(ctx context.Context, key string, update UpdateFunc) (Entry, error) {
@@ -61,7 +62,7 @@ func (c *Client) Update(ctx context.Context, key string, update UpdateFunc) (Ent
 		ctx, cancel = context.WithTimeout(ctx, c.timeout)
 		defer cancel()
 	}
-	call := &updateCall{update: update, done: make(chan struct{})}
+	call := &updateCall{key: key, update: update, done: make(chan struct{})}
 	call.deadline, _ = ctx.Deadline()
 	if ctx.Err() == nil {
 		if err := c.enqueueUpdate(key, call); err != nil {
@@ -110,6 +111,7 @@ func (u *updateCall) fail(failure *Error) {
 		reported := *failure
 		if u.pendingID != (RequestID{}) {
 			reported.Class, reported.RequestID = ErrUnknown, u.pendingID
+			reported.Request = UpdateRequest{u.key, u.pendingID}
 		}
 		u.err = &reported
 		u.finishLocked()

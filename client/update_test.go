@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -188,7 +189,12 @@ func TestResolveSettlesUnknownUpdate(t *testing.T) {
 		if expected == client.OutcomeApplied {
 			write.Execute()
 		}
-		result, err := c.Resolve(t.Context(), client.ResolveRequest{Key: testKey, RequestID: failure.RequestID})
+		// As in another process.
+		var request client.UpdateRequest
+		if stored, err := json.Marshal(failure.Request); err != nil || json.Unmarshal(stored, &request) != nil {
+			t.Fatalf("the request %v was stored as %s, error %v", failure.Request, stored, err)
+		}
+		result, err := c.Resolve(t.Context(), request)
 		if err != nil || result.Outcome != expected {
 			t.Errorf("Resolve returned %+v, %v; expected %s", result, err, expected)
 		}

@@ -23,6 +23,9 @@ type PutRequest struct {
 	// RequestID is generated if it is zero and IdempotencyKey is empty.
 	RequestID      RequestID
 	IdempotencyKey string
+	// FirstSentAt goes with IdempotencyKey. It is the time of the first send, which a repeat and a Resolve keep. If it is
+	// zero, a write without a record is OutcomeExpired once the key's shard has forgotten any idempotency key.
+	FirstSentAt time.Time
 }
 
 // DeleteRequest removes a key.
@@ -35,6 +38,8 @@ type DeleteRequest struct {
 	// RequestID is generated if it is zero and IdempotencyKey is empty.
 	RequestID      RequestID
 	IdempotencyKey string
+	// FirstSentAt is as in [PutRequest].
+	FirstSentAt time.Time
 }
 
 // AddRequest adds Delta to a value that contains a decimal int64.
@@ -53,6 +58,8 @@ type AddRequest struct {
 	// RequestID is generated if it is zero and IdempotencyKey is empty.
 	RequestID      RequestID
 	IdempotencyKey string
+	// FirstSentAt is as in [PutRequest].
+	FirstSentAt time.Time
 }
 
 // Reason explains why a write was not applied.
@@ -95,7 +102,7 @@ func (r *PutRequest) prepareWrite() preparedWrite {
 		Kind: command.Put, Key: []byte(r.Key), Value: r.Value,
 		Condition: command.Condition{ExpectedVersion: r.ExpectedVersion, Overwrite: r.Overwrite},
 	}}
-	write.setIdentity(r.RequestID, r.IdempotencyKey)
+	write.setIdentity(r.RequestID, r.IdempotencyKey, r.FirstSentAt)
 	if r.Balance != nil && r.Value != nil {
 		write.noteError(errors.New("both Value and Balance are set; expected one of them"))
 	} else if r.Balance != nil {
@@ -111,7 +118,7 @@ func (r *DeleteRequest) prepareWrite() preparedWrite {
 		Kind: command.Delete, Key: []byte(r.Key),
 		Condition: command.Condition{ExpectedVersion: r.ExpectedVersion, Overwrite: r.Overwrite},
 	}}
-	write.setIdentity(r.RequestID, r.IdempotencyKey)
+	write.setIdentity(r.RequestID, r.IdempotencyKey, r.FirstSentAt)
 	return write
 }
 
@@ -120,7 +127,7 @@ func (r *AddRequest) prepareWrite() preparedWrite {
 		Kind: command.Add, Key: []byte(r.Key),
 		Add: command.AddArguments{Delta: r.Delta, Create: r.Create},
 	}}
-	write.setIdentity(r.RequestID, r.IdempotencyKey)
+	write.setIdentity(r.RequestID, r.IdempotencyKey, r.FirstSentAt)
 	if r.MinBalance != 0 || r.HasMinBalance {
 		write.SetBounds(&r.MinBalance, r.MaxBalance)
 	} else {
@@ -129,15 +136,19 @@ func (r *AddRequest) prepareWrite() preparedWrite {
 	return write
 }
 
+// convertExpiresAt returns the zero time unless result is that of an open hold.
+func convertExpiresAt(result *command.Result) time.Time {
+	if result.ExpiresAtMs == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(result.ExpiresAtMs)
+}
+
 func buildWriteResult(result *command.Result, kind command.Kind, id command.RequestID) WriteResult {
 	reason := Reason(result.GetRejection())
 	hasValue := kind == command.Put && reason == ReasonVersionMismatch && result.Version != 0
-	var expiresAt time.Time
-	if result.ExpiresAtMs != 0 {
-		expiresAt = time.UnixMilli(result.ExpiresAtMs)
-	}
 	return WriteResult{
-		ExpiresAt: expiresAt,
+		ExpiresAt: convertExpiresAt(result),
 		Applied:   result.Status == command.StatusOK, Reason: reason,
 		Version: result.Version, Value: normalizeValue(result.Value, hasValue), Balance: result.Balance, RequestID: RequestID(id),
 	}

@@ -48,8 +48,8 @@ func TestGRPCClientsResolveARepeatWithTheFirstSendTime(t *testing.T) {
 			if len(recorder.requests) != 2 {
 				t.Fatalf("the example resolved %d writes, expected 2: %s", len(recorder.requests), output)
 			}
-			deposit, repeat := <-recorder.requests, <-recorder.requests
-			if deposit.GetIdempotencyKey() != repeat.GetIdempotencyKey() || deposit.FirstSentAt == nil || !deposit.FirstSentAt.AsTime().Equal(repeat.FirstSentAt.AsTime()) {
+			deposit, repeat := (<-recorder.requests).GetAdd(), (<-recorder.requests).GetAdd()
+			if deposit.GetIdempotencyKey() != repeat.GetIdempotencyKey() || deposit.GetFirstSentAt() == nil || !deposit.FirstSentAt.AsTime().Equal(repeat.FirstSentAt.AsTime()) {
 				t.Errorf("the deposit was resolved with %v and its repeat with %v, expected one key and time", deposit, repeat)
 			}
 		})

@@ -14,7 +14,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -46,17 +45,12 @@ func prepareNode(t *testing.T) []string {
 var prepareByLanguage = map[string]func(*testing.T) []string{"python": preparePython, "node": prepareNode}
 
 // startLossyProxy forwards gRPC to address, but answers an Add with 502: after forwarding it if shouldDeliver returns true.
-// Only the Add that follows a Resolve and lostResendCount further Adds gets its response.
 func startLossyProxy(t *testing.T, address string, shouldDeliver func(*http.Request) bool) string {
-	const lostResendCount = 4 // the attempts of one call in service_config.json
-	var addsUntilResponse atomic.Int64
 	forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
 	forwarder.Transport = newHTTP2Transport(t)
 	forwarder.ErrorHandler = func(writer http.ResponseWriter, _ *http.Request, _ error) { writer.WriteHeader(http.StatusBadGateway) }
 	forwarder.ModifyResponse = func(response *http.Response) error {
-		if path := response.Request.URL.Path; path == wqkvv1connect.KVResolveProcedure {
-			addsUntilResponse.Store(lostResendCount + 1)
-		} else if path == wqkvv1connect.KVAddProcedure && addsUntilResponse.Add(-1) != 0 {
+		if response.Request.URL.Path == wqkvv1connect.KVAddProcedure {
 			return errors.New("dropped")
 		}
 		return nil

@@ -87,7 +87,8 @@ func TestWalletPaymentsSurviveCrashAfterDebit(t *testing.T) {
 	signalNodes(syscall.SIGSTOP)
 	requireNoError(t, crashingProcess.Kill())
 	time.Sleep(requestRetention + time.Second)
-	if result, err := store.Resolve(t.Context(), client.ResolveRequest{Key: walletAccountPrefix + "payer", IdempotencyKey: "payment/p1"}); err != nil || result.Outcome != client.OutcomePending {
+	transfer := client.TransferRequest{From: walletAccountPrefix + "payer", To: walletAccountPrefix + payee, Amount: 30, IdempotencyKey: "payment/p1"}
+	if result, err := store.Resolve(t.Context(), transfer); err != nil || result.Outcome != client.OutcomePending {
 		t.Errorf("Resolve returned %+v, %v after the crash; expected a debit and no credit", result, err)
 	}
 

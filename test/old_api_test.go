@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -90,6 +91,7 @@ func (c *testCluster) checkOldForms(keyPrefix string, isAccepted bool, endpoints
 			for _, form := range []struct{ method, body, expectedText, balanceIfAccepted string }{
 				{"Transfer", `{"from": "KEY", "to": "KEY/to", "amount": 5, "hold_timeout": "3600s", "idempotency_key": "new"}`, "call Hold", "55 0"},
 				{"Capture", `{"from": "KEY", "idempotency_key": "open"}`, "capture_all", "60 40"},
+				{"Resolve", `{"key": "KEY", "idempotency_key": "open"}`, "original write", "60 0"},
 				{"Put", `{"key": "KEY", "value": "1250", "overwrite": true, "idempotency_key": "new"}`, "use balance", "\xd7nt 0"},
 			} {
 				if path == "json" && form.method == "Put" {
@@ -110,6 +112,8 @@ func (c *testCluster) checkOldForms(keyPrefix string, isAccepted bool, endpoints
 	}
 	key := keyPrefix + "/released/Capture"
 	checkForm(key, "capture_all", "60 40", func() error { return runReleased("capture", key, "--idempotency-key=open") })
+	key = keyPrefix + "/released/Resolve"
+	checkForm(key, "original write", "60 0", func() error { return runReleased("resolve", key, "--idempotency-key=open") })
 }
 
 func TestNewClusterRefusesOldFormsOnEveryPath(t *testing.T) {
@@ -146,14 +150,24 @@ func TestUpgradedClusterAcceptsOldFormsUntilAPIVersionIsSet(t *testing.T) {
 	if err := c.runCommand("settings", "set", "api_version=5"); err == nil {
 		t.Error("api_version was set below protocol version 5")
 	}
+	_, err := c.openClient().Resolve(t.Context(), client.AddRequest{Key: "k", Delta: 1, IdempotencyKey: "early"})
+	if !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "requires protocol version 5") {
+		t.Errorf("the Resolve of a write returned %v at protocol version 4, expected a refusal with the cause", err)
+	}
 	c.restartWith(binaryPath, c.Nodes[3:]...)
 	c.waitForProtocolVersion(protocol.Version5, c.Nodes...)
 	c.waitForOutput("The upgrade is unfinished", "status")
 
-	// Only a proxy sends these two forms, so their counts prove that its mark arrives.
+	// The released nodes have computed this hold's fingerprint.
+	hold := client.TransferRequest{From: "mixed/0/grpc/Transfer", To: "mixed/0/grpc/Transfer/to", Amount: 5, HoldTimeout: time.Hour, IdempotencyKey: "new"}
+	if result, err := c.openClient().Resolve(t.Context(), hold); err != nil || result.Outcome != client.OutcomeApplied {
+		t.Errorf("the Resolve of a hold in the old form returned %+v, error %v; expected applied", result, err)
+	}
+
+	// Only the proxy sends the first two forms, so their counts prove that its mark arrives.
 	proxy := c.startProxy()
 	c.checkOldForms("raised", true, proxy.APIURL)
-	for _, form := range []string{"transfer_with_hold_timeout", "decimal_value", "capture_without_amount"} {
+	for _, form := range []string{"transfer_with_hold_timeout", "decimal_value", "capture_without_amount", "resolve_by_key"} {
 		c.waitForOutput(form+" (last ", "status")
 	}
 

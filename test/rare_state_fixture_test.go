@@ -53,7 +53,7 @@ func (c *testCluster) writeRareState(store *client.Client) {
 	}
 	_, err := store.Delete(ctx, client.DeleteRequest{Key: rareDeletedKey, Overwrite: true})
 	requireNoError(c.t, err)
-	_, err = store.Resolve(ctx, client.ResolveRequest{Key: canceledAdd.Key, IdempotencyKey: canceledAdd.IdempotencyKey})
+	_, err = store.Resolve(ctx, canceledAdd)
 	requireNoError(c.t, err)
 
 	c.openRareHold(store, "partial", 100, command.MaxHoldTimeout)

@@ -60,7 +60,7 @@ func TestTransferToStoppedCellFinishesAfterRestartOfAllNodes(t *testing.T) {
 	if _, err := transfer("during", 5*time.Second); !errors.Is(err, client.ErrUnknown) {
 		t.Fatalf("the transfer to the stopped cell returned %v, expected unknown", err)
 	}
-	if result, err := store.Resolve(t.Context(), client.ResolveRequest{Key: from, IdempotencyKey: "during"}); err != nil || result.Outcome != client.OutcomePending {
+	if result, err := store.Resolve(t.Context(), client.TransferRequest{From: from, To: to, Amount: 10, IdempotencyKey: "during"}); err != nil || result.Outcome != client.OutcomePending {
 		t.Fatalf("Resolve returned %+v, %v; expected pending", result, err)
 	}
 	expectRefusal := func(_ client.WriteResult, err error) {

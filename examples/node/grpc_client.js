@@ -34,17 +34,16 @@ function createIdentity() {
 /**
  * Returns the response of method or of Resolve. Whatever fails, it is true, or UnsettledError or FAILED_PRECONDITION is thrown.
  * A repeat passes the first send's firstSentAt: with a later one, Resolve would cancel an applied write that it has forgotten.
- * method is Add, Put or Delete. For a Transfer, pass its `from` as the key in settleWrite.
  */
 async function sendWrite(kv, method, fields, { idempotencyKey, firstSentAt }) {
-  const request = { ...fields, idempotency_key: idempotencyKey };
+  const request = { ...fields, idempotency_key: idempotencyKey, first_sent_at: firstSentAt };
   try {
     return await callMethod(kv, method, request);
   } catch (error) {
     // FAILED_PRECONDITION means that the idempotency key names another write, whose outcome is not this one's.
     if (error.code === grpc.status.FAILED_PRECONDITION) throw error;
     // No other code settles the write: it describes only the last of the library's attempts.
-    return settleWrite(kv, method, request, firstSentAt);
+    return settleWrite(kv, method, request);
   }
 }
 
@@ -60,19 +59,12 @@ async function update(kv, key, computeValue) {
 }
 
 /** Returns the write's first outcome. If it has none, this cancels it for good. */
-async function settleWrite(kv, method, request, firstSentAt) {
-  const resolveRequest = { key: request.key, idempotency_key: request.idempotency_key, first_sent_at: firstSentAt };
-  let hasOutcome = false;
+async function settleWrite(kv, method, request) {
   for (const deadline = performance.now() + RESOLVE_TIMEOUT_MS; performance.now() < deadline; await sleep(200)) {
     try {
-      if (!hasOutcome) {
-        const response = await callMethod(kv, "Resolve", resolveRequest);
-        if (response.outcome === "canceled") return response;
-        if (response.outcome === "expired") break;
-        hasOutcome = response.outcome !== "pending";
-      }
-      // Resolve compares no arguments. A resend returns the same outcome only if that is this write's.
-      if (hasOutcome) return await callMethod(kv, method, request);
+      const response = await callMethod(kv, "Resolve", { [method.toLowerCase()]: request });
+      if (response.outcome === "expired") break;
+      if (response.outcome !== "pending") return response;
     } catch (error) {
       if (error.code === grpc.status.FAILED_PRECONDITION) throw error;
       if (PERMANENT_CODES.includes(error.code)) throw new UnsettledError(`write ${request.idempotency_key}: ${error.details}`, { cause: error });

@@ -59,26 +59,25 @@ def create_identity():
     return str(uuid.uuid4()), first_sent_at
 
 
-def send_write(kv, method, request, first_sent_at=None):
-    """Return the response of method or of Resolve. Whatever fails, it is true, or UnsettledError or FAILED_PRECONDITION is raised.
+def send_write(kv, method_name, request):
+    """Return the response of the method or of Resolve. Whatever fails, it is true, or UnsettledError or FAILED_PRECONDITION is raised.
 
-    A repeat passes the first send's first_sent_at: with a later one, Resolve would cancel an applied write that it has forgotten.
-    Without it, an unrecorded write stays unsettled once its shard has forgotten any key.
-    method is Add, Put or Delete. For a Transfer, pass its `from` as the key in settle_write.
+    A repeat has the first send's first_sent_at: with a later one, Resolve would cancel an applied write that it has forgotten.
     """
     try:
-        return method(request, timeout=CALL_TIMEOUT_SECONDS, wait_for_ready=True)
+        return getattr(kv, method_name)(request, timeout=CALL_TIMEOUT_SECONDS, wait_for_ready=True)
     except grpc.RpcError as error:
         # FAILED_PRECONDITION means that the idempotency key names another write, whose outcome is not this one's.
         if error.code() == grpc.StatusCode.FAILED_PRECONDITION:
             raise
     # No other code settles the write: it describes only the last of the library's attempts.
-    return settle_write(kv, method, request, first_sent_at)
+    return settle_write(kv, method_name, request)
 
 
 def add(kv, key, delta, idempotency_key, first_sent_at=None):
     """Return (applied, balance, reason)."""
-    response = send_write(kv, kv.Add, kv_pb2.AddRequest(key=key, delta=delta, create=True, idempotency_key=idempotency_key), first_sent_at)
+    request = kv_pb2.AddRequest(key=key, delta=delta, create=True, idempotency_key=idempotency_key, first_sent_at=first_sent_at)
+    response = send_write(kv, "Add", request)
     return response.applied, response.balance, response.reason
 
 
@@ -89,31 +88,27 @@ def update(kv, key, compute_value):
         entry = kv.Get(kv_pb2.GetRequest(key=key), timeout=CALL_TIMEOUT_SECONDS, wait_for_ready=True)
         idempotency_key, first_sent_at = create_identity()
         request = kv_pb2.PutRequest(
-            key=key, binary_value=compute_value(entry.value), expected_version=entry.version, idempotency_key=idempotency_key
+            key=key, binary_value=compute_value(entry.value), expected_version=entry.version,
+            idempotency_key=idempotency_key, first_sent_at=first_sent_at,
         )
-        if send_write(kv, kv.Put, request, first_sent_at).applied:
+        if send_write(kv, "Put", request).applied:
             return True
         if time.monotonic() > deadline:
             return False
         back_off(conflict_count)
 
 
-def settle_write(kv, method, request, first_sent_at):
+def settle_write(kv, method_name, request):
     """Return the write's first outcome. If it has none, this cancels it for good."""
-    resolve_request = kv_pb2.ResolveRequest(key=request.key, idempotency_key=request.idempotency_key, first_sent_at=first_sent_at)
-    deadline, has_outcome = time.monotonic() + RESOLVE_TIMEOUT_SECONDS, False
+    resolve_request = kv_pb2.ResolveRequest(**{method_name.lower(): request})
+    deadline = time.monotonic() + RESOLVE_TIMEOUT_SECONDS
     while time.monotonic() < deadline:
         try:
-            if not has_outcome:
-                response = kv.Resolve(resolve_request, timeout=CALL_TIMEOUT_SECONDS, wait_for_ready=True)
-                if response.outcome == "canceled":
-                    return response
-                if response.outcome == "expired":
-                    break
-                has_outcome = response.outcome != "pending"
-            if has_outcome:
-                # Resolve compares no arguments. A resend returns the same outcome only if that is this write's.
-                return method(request, timeout=CALL_TIMEOUT_SECONDS, wait_for_ready=True)
+            response = kv.Resolve(resolve_request, timeout=CALL_TIMEOUT_SECONDS, wait_for_ready=True)
+            if response.outcome == "expired":
+                break
+            if response.outcome != "pending":
+                return response
         except grpc.RpcError as error:
             if error.code() == grpc.StatusCode.FAILED_PRECONDITION:
                 raise

@@ -111,6 +111,9 @@ func (r *run) send(t target, request record.Request, timeout time.Duration) reco
 }
 
 func (r *run) sendAnywhere(request record.Request) record.Response {
+	if request.ResolvedMethod == record.Update { // Only the Go client has that method.
+		return r.send(r.targets.goClient, request, pickTimeout())
+	}
 	return r.send(r.pickTarget(), request, pickTimeout())
 }
 
@@ -128,12 +131,12 @@ func copyIdentity(method record.Method, from record.Request) record.Request {
 	return record.Request{Method: method, Key: from.Key, RequestID: from.RequestID, IdempotencyKey: from.IdempotencyKey}
 }
 
-// pickRetry returns one of the two documented ways to settle request. Resolve does not describe a Capture or a Void.
+// pickRetry returns one of the two documented ways to settle request. The checks of holds do not model a canceled Capture or Void.
 func pickRetry(request record.Request) record.Request {
 	if request.Method == record.Capture || request.Method == record.Void || rand.N(2) == 0 {
 		return request
 	}
-	return copyIdentity(record.Resolve, request)
+	return request.BuildResolve()
 }
 
 // settleWrite continues from response until request has a final outcome or the run gives up.

@@ -127,12 +127,12 @@ func (r *run) incrementCounter() {
 	request := record.Request{Method: record.Update, Key: pickRandom(counterKeys)}
 	var response record.Response
 	call := r.measureCall(r.targets.goClient, pickTimeout(), func(ctx context.Context) {
-		response, request.RequestID = r.targets.client.Increment(ctx, request.Key)
+		response = r.targets.client.Increment(ctx, &request)
 	})
 	call.Request, call.Response = request, response
 	r.addCall(call)
 	if request.RequestID != "" {
-		r.settleWrite(copyIdentity(record.Resolve, request), response)
+		r.settleWrite(request.BuildResolve(), response)
 	}
 }
 

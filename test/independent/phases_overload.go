@@ -101,7 +101,7 @@ func (r *run) resolveCalls(calls <-chan record.Call) {
 	for range 1024 {
 		group.Go(func() {
 			for call := range calls {
-				for !r.send(r.targets.goClient, copyIdentity(record.Resolve, call.Request), 3*time.Second).IsFinal() && r.ctx.Err() == nil {
+				for !r.send(r.targets.goClient, call.BuildResolve(), 3*time.Second).IsFinal() && r.ctx.Err() == nil {
 					r.sleep(100 * time.Millisecond)
 				}
 			}

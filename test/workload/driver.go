@@ -84,9 +84,42 @@ func selectIdentity(write history.Request) (id client.RequestID, idempotencyKey 
 	return write.RequestID, ""
 }
 
+// buildWrite returns the Go client's request for any write but an Update.
+func buildWrite(request history.Request) client.Write {
+	id, idempotencyKey := selectIdentity(request)
+	switch request.Kind {
+	case history.Put:
+		return client.PutRequest{
+			Key: request.Key, Value: formatValue(request.Value), ExpectedVersion: request.ExpectedVersion, Overwrite: request.Overwrite,
+			RequestID: id, IdempotencyKey: idempotencyKey,
+		}
+	case history.Delete:
+		return client.DeleteRequest{
+			Key: request.Key, ExpectedVersion: request.ExpectedVersion, Overwrite: request.Overwrite,
+			RequestID: id, IdempotencyKey: idempotencyKey,
+		}
+	case history.Add:
+		return client.AddRequest{
+			Key: request.Key, Delta: request.Delta, MinBalance: request.MinBalance, Create: request.Create,
+			RequestID: id, IdempotencyKey: idempotencyKey,
+		}
+	case history.Capture:
+		capture := client.CaptureRequest{From: request.Key, RequestID: id, IdempotencyKey: idempotencyKey, CaptureAll: request.Amount == 0}
+		if request.Amount != 0 {
+			capture.Amount = &request.Amount
+		}
+		return capture
+	case history.Void:
+		return client.VoidRequest{From: request.Key, RequestID: id, IdempotencyKey: idempotencyKey}
+	}
+	return client.TransferRequest{
+		From: request.Key, To: request.To, Amount: request.Amount, MinBalance: request.MinBalance, HoldTimeout: request.HoldTimeout,
+		RequestID: id, IdempotencyKey: idempotencyKey,
+	}
+}
+
 func (d goDriver) sendResolve(ctx context.Context, write history.Request) (client.ResolveResult, error) {
-	id, idempotencyKey := selectIdentity(write)
-	return d.client.Resolve(ctx, client.ResolveRequest{Key: write.Key, RequestID: id, IdempotencyKey: idempotencyKey})
+	return d.client.Resolve(ctx, buildWrite(write))
 }
 
 func (d goDriver) sendUpdate(ctx context.Context, request history.Request) (client.Entry, error) {
@@ -97,7 +130,7 @@ func (d goDriver) sendUpdate(ctx context.Context, request history.Request) (clie
 		return formatValue(sum), err
 	})
 	if failure, isFailure := errors.AsType[*client.Error](err); isFailure && errors.Is(err, client.ErrUnknown) {
-		err = unresolvedUpdateError{err, failure.RequestID, sum}
+		err = unresolvedUpdateError{err, failure.Request, sum}
 	}
 	return entry, err
 }
@@ -106,27 +139,17 @@ func (d goDriver) sendRequest(ctx context.Context, request history.Request) (his
 	var entry client.Entry
 	var result client.WriteResult
 	var err error
-	id, idempotencyKey := selectIdentity(request)
 	switch request.Kind {
 	case history.Get:
 		entry, err = d.client.Get(ctx, request.Key)
 	case history.Update:
 		entry, err = d.sendUpdate(ctx, request)
 	case history.Put:
-		result, err = d.client.Put(ctx, client.PutRequest{
-			Key: request.Key, Value: formatValue(request.Value), ExpectedVersion: request.ExpectedVersion, Overwrite: request.Overwrite,
-			RequestID: id, IdempotencyKey: idempotencyKey,
-		})
+		result, err = d.client.Put(ctx, buildWrite(request).(client.PutRequest))
 	case history.Delete:
-		result, err = d.client.Delete(ctx, client.DeleteRequest{
-			Key: request.Key, ExpectedVersion: request.ExpectedVersion, Overwrite: request.Overwrite,
-			RequestID: id, IdempotencyKey: idempotencyKey,
-		})
+		result, err = d.client.Delete(ctx, buildWrite(request).(client.DeleteRequest))
 	case history.Add:
-		result, err = d.client.Add(ctx, client.AddRequest{
-			Key: request.Key, Delta: request.Delta, MinBalance: request.MinBalance, Create: request.Create,
-			RequestID: id, IdempotencyKey: idempotencyKey,
-		})
+		result, err = d.client.Add(ctx, buildWrite(request).(client.AddRequest))
 		result.Value = formatValue(result.Balance)
 	}
 	if err != nil {
@@ -139,25 +162,15 @@ func (d goDriver) sendRequest(ctx context.Context, request history.Request) (his
 }
 
 func (d goDriver) sendPayment(ctx context.Context, request history.Request) (client.WriteResult, error) {
-	id, idempotencyKey := selectIdentity(request)
-	switch request.Kind {
-	case history.Capture:
-		capture := client.CaptureRequest{From: request.Key, RequestID: id, IdempotencyKey: idempotencyKey, CaptureAll: request.Amount == 0}
-		if request.Amount != 0 {
-			capture.Amount = &request.Amount
-		}
-		return d.client.Capture(ctx, capture)
-	case history.Void:
-		return d.client.Void(ctx, client.VoidRequest{From: request.Key, RequestID: id, IdempotencyKey: idempotencyKey})
+	switch write := buildWrite(request); {
+	case request.Kind == history.Capture:
+		return d.client.Capture(ctx, write.(client.CaptureRequest))
+	case request.Kind == history.Void:
+		return d.client.Void(ctx, write.(client.VoidRequest))
+	case request.HoldTimeout != 0:
+		return d.client.Hold(ctx, write.(client.TransferRequest))
 	default:
-		send := d.client.Transfer
-		if request.HoldTimeout != 0 {
-			send = d.client.Hold
-		}
-		return send(ctx, client.TransferRequest{
-			From: request.Key, To: request.To, Amount: request.Amount, MinBalance: request.MinBalance, HoldTimeout: request.HoldTimeout,
-			RequestID: id, IdempotencyKey: idempotencyKey,
-		})
+		return d.client.Transfer(ctx, write.(client.TransferRequest))
 	}
 }
 

@@ -63,7 +63,7 @@ func buildCommand(kind command.Kind, request history.Request) *command.Command {
 }
 
 func (d *rpcDriver) sendResolve(ctx context.Context, write history.Request) (client.ResolveResult, error) {
-	result, err := d.sendCommand(ctx, buildCommand(command.Resolve, write))
+	result, err := d.sendCommand(ctx, new(buildCommand(commandKinds[write.Kind], write).BuildResolve()))
 	if err != nil {
 		return client.ResolveResult{}, markTransportError(err)
 	}

@@ -13,7 +13,7 @@ import (
 // unresolvedUpdateError carries what a Resolve needs to settle an Update.
 type unresolvedUpdateError struct {
 	error
-	requestID client.RequestID
+	request client.Write
 	// value is the last result of the Update's function, which is the one in the unresolved write.
 	value int64
 }
@@ -25,10 +25,7 @@ func (e unresolvedUpdateError) Unwrap() error { return e.error }
 func (s *session) resolveWrite(ctx context.Context, operation *history.Operation, cause error) {
 	request := operation.Request
 	update, isUpdate := errors.AsType[unresolvedUpdateError](cause)
-	if isUpdate {
-		request.RequestID = update.requestID
-	}
-	result, isResolved := s.repeatResolve(ctx, operation, request)
+	result, isResolved := s.repeatResolve(ctx, operation, update.request)
 	switch response := (history.Response{OK: result.Outcome == client.OutcomeApplied, Value: result.Balance, Version: result.Version}); {
 	case !isResolved:
 	case result.Outcome == client.OutcomeCanceled || isUpdate && result.Outcome == client.OutcomeRejected:
@@ -47,22 +44,26 @@ func (s *session) resolveWrite(ctx context.Context, operation *history.Operation
 	operation.IsResolved = isResolved
 }
 
-func (s *session) repeatResolve(ctx context.Context, operation *history.Operation, request history.Request) (client.ResolveResult, bool) {
+// repeatResolve resolves update, which only the Go client can do, or else the request of operation.
+func (s *session) repeatResolve(ctx context.Context, operation *history.Operation, update client.Write) (client.ResolveResult, bool) {
 	for ctx.Err() == nil {
+		var result client.ResolveResult
+		var err error
 		driver := s.selectDriver()
-		result, err := s.sendResolve(ctx, driver, request)
+		attemptContext, cancel := context.WithTimeout(ctx, s.config.Timeout)
+		if update != nil {
+			driver = goDriver{s.goClient}
+			result, err = s.goClient.Resolve(attemptContext, update)
+		} else {
+			result, err = driver.sendResolve(attemptContext, operation.Request)
+		}
+		cancel()
 		if operation.Return = s.getElapsed(); err != nil {
 			s.noteFailure(operation, driver, err, true)
-		} else if result.Outcome != client.OutcomePending || request.Kind != history.Transfer {
+		} else if result.Outcome != client.OutcomePending || operation.Request.Kind != history.Transfer {
 			return result, true
 		}
 		timeutil.Sleep(ctx, retryDelay)
 	}
 	return client.ResolveResult{}, false
-}
-
-func (s *session) sendResolve(ctx context.Context, driver driver, request history.Request) (client.ResolveResult, error) {
-	ctx, cancel := context.WithTimeout(ctx, s.config.Timeout)
-	defer cancel()
-	return driver.sendResolve(ctx, request)
 }

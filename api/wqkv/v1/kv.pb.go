@@ -819,13 +819,29 @@ func (x *AddResponse) GetReason() string {
 
 type ResolveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The key of the write, which is from for a Transfer.
+	// Required: the write exactly as it was sent. If its identity was used with other arguments, the error is
+	// failed_precondition. Without first_sent_at, a write with an idempotency key that has no record is
+	// reported as expired once the key's shard has forgotten any idempotency key.
+	//
+	// Types that are valid to be assigned to Write:
+	//
+	//	*ResolveRequest_Put
+	//	*ResolveRequest_Delete
+	//	*ResolveRequest_Add
+	//	*ResolveRequest_Transfer
+	//	*ResolveRequest_Hold
+	//	*ResolveRequest_Capture
+	//	*ResolveRequest_Void
+	Write isResolveRequest_Write `protobuf_oneof:"write"`
+	// Refused from API version 5 on, because a wrong key reported an applied write as canceled.
+	//
+	// Deprecated: Marked as deprecated in wqkv/v1/kv.proto.
 	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// Exactly one of these two names the write.
-	RequestId      string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Deprecated: Marked as deprecated in wqkv/v1/kv.proto.
+	RequestId string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Deprecated: Marked as deprecated in wqkv/v1/kv.proto.
 	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	// With idempotency_key: a time not after the write's first send. Without it, a write that has
-	// no record is reported as expired if the key's shard has ever forgotten an idempotency key.
+	// Deprecated: Marked as deprecated in wqkv/v1/kv.proto.
 	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -861,6 +877,77 @@ func (*ResolveRequest) Descriptor() ([]byte, []int) {
 	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{11}
 }
 
+func (x *ResolveRequest) GetWrite() isResolveRequest_Write {
+	if x != nil {
+		return x.Write
+	}
+	return nil
+}
+
+func (x *ResolveRequest) GetPut() *PutRequest {
+	if x != nil {
+		if x, ok := x.Write.(*ResolveRequest_Put); ok {
+			return x.Put
+		}
+	}
+	return nil
+}
+
+func (x *ResolveRequest) GetDelete() *DeleteRequest {
+	if x != nil {
+		if x, ok := x.Write.(*ResolveRequest_Delete); ok {
+			return x.Delete
+		}
+	}
+	return nil
+}
+
+func (x *ResolveRequest) GetAdd() *AddRequest {
+	if x != nil {
+		if x, ok := x.Write.(*ResolveRequest_Add); ok {
+			return x.Add
+		}
+	}
+	return nil
+}
+
+func (x *ResolveRequest) GetTransfer() *TransferRequest {
+	if x != nil {
+		if x, ok := x.Write.(*ResolveRequest_Transfer); ok {
+			return x.Transfer
+		}
+	}
+	return nil
+}
+
+func (x *ResolveRequest) GetHold() *HoldRequest {
+	if x != nil {
+		if x, ok := x.Write.(*ResolveRequest_Hold); ok {
+			return x.Hold
+		}
+	}
+	return nil
+}
+
+func (x *ResolveRequest) GetCapture() *CaptureRequest {
+	if x != nil {
+		if x, ok := x.Write.(*ResolveRequest_Capture); ok {
+			return x.Capture
+		}
+	}
+	return nil
+}
+
+func (x *ResolveRequest) GetVoid() *VoidRequest {
+	if x != nil {
+		if x, ok := x.Write.(*ResolveRequest_Void); ok {
+			return x.Void
+		}
+	}
+	return nil
+}
+
+// Deprecated: Marked as deprecated in wqkv/v1/kv.proto.
 func (x *ResolveRequest) GetKey() string {
 	if x != nil {
 		return x.Key
@@ -868,6 +955,7 @@ func (x *ResolveRequest) GetKey() string {
 	return ""
 }
 
+// Deprecated: Marked as deprecated in wqkv/v1/kv.proto.
 func (x *ResolveRequest) GetRequestId() string {
 	if x != nil {
 		return x.RequestId
@@ -875,6 +963,7 @@ func (x *ResolveRequest) GetRequestId() string {
 	return ""
 }
 
+// Deprecated: Marked as deprecated in wqkv/v1/kv.proto.
 func (x *ResolveRequest) GetIdempotencyKey() string {
 	if x != nil {
 		return x.IdempotencyKey
@@ -882,12 +971,59 @@ func (x *ResolveRequest) GetIdempotencyKey() string {
 	return ""
 }
 
+// Deprecated: Marked as deprecated in wqkv/v1/kv.proto.
 func (x *ResolveRequest) GetFirstSentAt() *timestamppb.Timestamp {
 	if x != nil {
 		return x.FirstSentAt
 	}
 	return nil
 }
+
+type isResolveRequest_Write interface {
+	isResolveRequest_Write()
+}
+
+type ResolveRequest_Put struct {
+	Put *PutRequest `protobuf:"bytes,5,opt,name=put,proto3,oneof"`
+}
+
+type ResolveRequest_Delete struct {
+	Delete *DeleteRequest `protobuf:"bytes,6,opt,name=delete,proto3,oneof"`
+}
+
+type ResolveRequest_Add struct {
+	Add *AddRequest `protobuf:"bytes,7,opt,name=add,proto3,oneof"`
+}
+
+type ResolveRequest_Transfer struct {
+	Transfer *TransferRequest `protobuf:"bytes,8,opt,name=transfer,proto3,oneof"`
+}
+
+type ResolveRequest_Hold struct {
+	Hold *HoldRequest `protobuf:"bytes,9,opt,name=hold,proto3,oneof"`
+}
+
+type ResolveRequest_Capture struct {
+	Capture *CaptureRequest `protobuf:"bytes,10,opt,name=capture,proto3,oneof"`
+}
+
+type ResolveRequest_Void struct {
+	Void *VoidRequest `protobuf:"bytes,11,opt,name=void,proto3,oneof"`
+}
+
+func (*ResolveRequest_Put) isResolveRequest_Write() {}
+
+func (*ResolveRequest_Delete) isResolveRequest_Write() {}
+
+func (*ResolveRequest_Add) isResolveRequest_Write() {}
+
+func (*ResolveRequest_Transfer) isResolveRequest_Write() {}
+
+func (*ResolveRequest_Hold) isResolveRequest_Write() {}
+
+func (*ResolveRequest_Capture) isResolveRequest_Write() {}
+
+func (*ResolveRequest_Void) isResolveRequest_Write() {}
 
 type ResolveResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -896,16 +1032,19 @@ type ResolveResponse struct {
 	//	applied   the write took effect.
 	//	rejected  its condition failed; see reason.
 	//	canceled  it had not arrived, and never takes effect. A new attempt needs a new identity.
-	//	pending   it is a transfer whose amount is in transit. Ask again.
+	//	          After a canceled Capture the hold stays open for a Void, and the reverse.
+	//	pending   it is a transfer or a capture whose amount is in transit. Ask again.
 	//	expired   its outcome may have been forgotten.
 	Outcome string `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// Absent if the outcome is pending or expired.
 	Applied *bool `protobuf:"varint,2,opt,name=applied,proto3,oneof" json:"applied,omitempty"`
 	// Set if applied is false.
 	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	// The version and the balance of the first outcome. For a Transfer they are those of from.
-	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
-	Balance       int64  `protobuf:"varint,5,opt,name=balance,proto3" json:"balance,omitempty"`
+	// The version and the balance of the first outcome. For a payment they are those of from.
+	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Balance int64  `protobuf:"varint,5,opt,name=balance,proto3" json:"balance,omitempty"`
+	// As in HoldResponse.
+	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -973,6 +1112,13 @@ func (x *ResolveResponse) GetBalance() int64 {
 		return x.Balance
 	}
 	return 0
+}
+
+func (x *ResolveResponse) GetExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return nil
 }
 
 type TransferRequest struct {
@@ -1437,7 +1583,7 @@ func (x *CaptureRequest) GetCaptureAll() bool {
 type CaptureResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
-	// If not applied: hold_not_found, hold_expired or hold_voided; amount_exceeds_hold, which leaves the
+	// If not applied: hold_not_found, hold_expired or hold_voided; amount_exceeds_hold or canceled, which leave the
 	// hold open; or a destination reason as in TransferResponse, after which all has returned to from.
 	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1562,7 +1708,7 @@ func (x *VoidRequest) GetFirstSentAt() *timestamppb.Timestamp {
 type VoidResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
-	// If not applied: hold_not_found or hold_expired; hold_captured, once to has the money; or the
+	// If not applied: hold_not_found, hold_expired or canceled; hold_captured, once to has the money; or the
 	// destination reason of a Capture, after which all has returned to from.
 	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1867,19 +2013,30 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x18\n" +
 	"\abalance\x18\x02 \x01(\x03R\abalance\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xaa\x01\n" +
-	"\x0eResolveRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x8c\x04\n" +
+	"\x0eResolveRequest\x12'\n" +
+	"\x03put\x18\x05 \x01(\v2\x13.wqkv.v1.PutRequestH\x00R\x03put\x120\n" +
+	"\x06delete\x18\x06 \x01(\v2\x16.wqkv.v1.DeleteRequestH\x00R\x06delete\x12'\n" +
+	"\x03add\x18\a \x01(\v2\x13.wqkv.v1.AddRequestH\x00R\x03add\x126\n" +
+	"\btransfer\x18\b \x01(\v2\x18.wqkv.v1.TransferRequestH\x00R\btransfer\x12*\n" +
+	"\x04hold\x18\t \x01(\v2\x14.wqkv.v1.HoldRequestH\x00R\x04hold\x123\n" +
+	"\acapture\x18\n" +
+	" \x01(\v2\x17.wqkv.v1.CaptureRequestH\x00R\acapture\x12*\n" +
+	"\x04void\x18\v \x01(\v2\x14.wqkv.v1.VoidRequestH\x00R\x04void\x12\x14\n" +
+	"\x03key\x18\x01 \x01(\tB\x02\x18\x01R\x03key\x12!\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\x12'\n" +
-	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12>\n" +
-	"\rfirst_sent_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\"\xa2\x01\n" +
+	"request_id\x18\x02 \x01(\tB\x02\x18\x01R\trequestId\x12+\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tB\x02\x18\x01R\x0eidempotencyKey\x12B\n" +
+	"\rfirst_sent_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampB\x02\x18\x01R\vfirstSentAtB\a\n" +
+	"\x05write\"\xdd\x01\n" +
 	"\x0fResolveResponse\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x1d\n" +
 	"\aapplied\x18\x02 \x01(\bH\x00R\aapplied\x88\x01\x01\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x18\n" +
-	"\abalance\x18\x05 \x01(\x03R\abalanceB\n" +
+	"\abalance\x18\x05 \x01(\x03R\abalance\x129\n" +
+	"\n" +
+	"expires_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAtB\n" +
 	"\n" +
 	"\b_applied\"\xb8\x02\n" +
 	"\x0fTransferRequest\x12\x12\n" +
@@ -2009,42 +2166,50 @@ var file_wqkv_v1_kv_proto_depIdxs = []int32{
 	24, // 1: wqkv.v1.PutRequest.first_sent_at:type_name -> google.protobuf.Timestamp
 	24, // 2: wqkv.v1.DeleteRequest.first_sent_at:type_name -> google.protobuf.Timestamp
 	24, // 3: wqkv.v1.AddRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	24, // 4: wqkv.v1.ResolveRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	25, // 5: wqkv.v1.TransferRequest.hold_timeout:type_name -> google.protobuf.Duration
-	24, // 6: wqkv.v1.TransferRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	25, // 7: wqkv.v1.HoldRequest.hold_timeout:type_name -> google.protobuf.Duration
-	24, // 8: wqkv.v1.HoldRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	24, // 9: wqkv.v1.HoldResponse.expires_at:type_name -> google.protobuf.Timestamp
-	24, // 10: wqkv.v1.CaptureRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	24, // 11: wqkv.v1.VoidRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	23, // 12: wqkv.v1.ScanResponse.entries:type_name -> wqkv.v1.Entry
-	0,  // 13: wqkv.v1.KV.Get:input_type -> wqkv.v1.GetRequest
-	2,  // 14: wqkv.v1.KV.BatchGet:input_type -> wqkv.v1.BatchGetRequest
-	5,  // 15: wqkv.v1.KV.Put:input_type -> wqkv.v1.PutRequest
-	7,  // 16: wqkv.v1.KV.Delete:input_type -> wqkv.v1.DeleteRequest
-	9,  // 17: wqkv.v1.KV.Add:input_type -> wqkv.v1.AddRequest
-	11, // 18: wqkv.v1.KV.Resolve:input_type -> wqkv.v1.ResolveRequest
-	13, // 19: wqkv.v1.KV.Transfer:input_type -> wqkv.v1.TransferRequest
-	15, // 20: wqkv.v1.KV.Hold:input_type -> wqkv.v1.HoldRequest
-	17, // 21: wqkv.v1.KV.Capture:input_type -> wqkv.v1.CaptureRequest
-	19, // 22: wqkv.v1.KV.Void:input_type -> wqkv.v1.VoidRequest
-	21, // 23: wqkv.v1.KV.Scan:input_type -> wqkv.v1.ScanRequest
-	1,  // 24: wqkv.v1.KV.Get:output_type -> wqkv.v1.GetResponse
-	3,  // 25: wqkv.v1.KV.BatchGet:output_type -> wqkv.v1.BatchGetResponse
-	6,  // 26: wqkv.v1.KV.Put:output_type -> wqkv.v1.PutResponse
-	8,  // 27: wqkv.v1.KV.Delete:output_type -> wqkv.v1.DeleteResponse
-	10, // 28: wqkv.v1.KV.Add:output_type -> wqkv.v1.AddResponse
-	12, // 29: wqkv.v1.KV.Resolve:output_type -> wqkv.v1.ResolveResponse
-	14, // 30: wqkv.v1.KV.Transfer:output_type -> wqkv.v1.TransferResponse
-	16, // 31: wqkv.v1.KV.Hold:output_type -> wqkv.v1.HoldResponse
-	18, // 32: wqkv.v1.KV.Capture:output_type -> wqkv.v1.CaptureResponse
-	20, // 33: wqkv.v1.KV.Void:output_type -> wqkv.v1.VoidResponse
-	22, // 34: wqkv.v1.KV.Scan:output_type -> wqkv.v1.ScanResponse
-	24, // [24:35] is the sub-list for method output_type
-	13, // [13:24] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	5,  // 4: wqkv.v1.ResolveRequest.put:type_name -> wqkv.v1.PutRequest
+	7,  // 5: wqkv.v1.ResolveRequest.delete:type_name -> wqkv.v1.DeleteRequest
+	9,  // 6: wqkv.v1.ResolveRequest.add:type_name -> wqkv.v1.AddRequest
+	13, // 7: wqkv.v1.ResolveRequest.transfer:type_name -> wqkv.v1.TransferRequest
+	15, // 8: wqkv.v1.ResolveRequest.hold:type_name -> wqkv.v1.HoldRequest
+	17, // 9: wqkv.v1.ResolveRequest.capture:type_name -> wqkv.v1.CaptureRequest
+	19, // 10: wqkv.v1.ResolveRequest.void:type_name -> wqkv.v1.VoidRequest
+	24, // 11: wqkv.v1.ResolveRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	24, // 12: wqkv.v1.ResolveResponse.expires_at:type_name -> google.protobuf.Timestamp
+	25, // 13: wqkv.v1.TransferRequest.hold_timeout:type_name -> google.protobuf.Duration
+	24, // 14: wqkv.v1.TransferRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	25, // 15: wqkv.v1.HoldRequest.hold_timeout:type_name -> google.protobuf.Duration
+	24, // 16: wqkv.v1.HoldRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	24, // 17: wqkv.v1.HoldResponse.expires_at:type_name -> google.protobuf.Timestamp
+	24, // 18: wqkv.v1.CaptureRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	24, // 19: wqkv.v1.VoidRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	23, // 20: wqkv.v1.ScanResponse.entries:type_name -> wqkv.v1.Entry
+	0,  // 21: wqkv.v1.KV.Get:input_type -> wqkv.v1.GetRequest
+	2,  // 22: wqkv.v1.KV.BatchGet:input_type -> wqkv.v1.BatchGetRequest
+	5,  // 23: wqkv.v1.KV.Put:input_type -> wqkv.v1.PutRequest
+	7,  // 24: wqkv.v1.KV.Delete:input_type -> wqkv.v1.DeleteRequest
+	9,  // 25: wqkv.v1.KV.Add:input_type -> wqkv.v1.AddRequest
+	11, // 26: wqkv.v1.KV.Resolve:input_type -> wqkv.v1.ResolveRequest
+	13, // 27: wqkv.v1.KV.Transfer:input_type -> wqkv.v1.TransferRequest
+	15, // 28: wqkv.v1.KV.Hold:input_type -> wqkv.v1.HoldRequest
+	17, // 29: wqkv.v1.KV.Capture:input_type -> wqkv.v1.CaptureRequest
+	19, // 30: wqkv.v1.KV.Void:input_type -> wqkv.v1.VoidRequest
+	21, // 31: wqkv.v1.KV.Scan:input_type -> wqkv.v1.ScanRequest
+	1,  // 32: wqkv.v1.KV.Get:output_type -> wqkv.v1.GetResponse
+	3,  // 33: wqkv.v1.KV.BatchGet:output_type -> wqkv.v1.BatchGetResponse
+	6,  // 34: wqkv.v1.KV.Put:output_type -> wqkv.v1.PutResponse
+	8,  // 35: wqkv.v1.KV.Delete:output_type -> wqkv.v1.DeleteResponse
+	10, // 36: wqkv.v1.KV.Add:output_type -> wqkv.v1.AddResponse
+	12, // 37: wqkv.v1.KV.Resolve:output_type -> wqkv.v1.ResolveResponse
+	14, // 38: wqkv.v1.KV.Transfer:output_type -> wqkv.v1.TransferResponse
+	16, // 39: wqkv.v1.KV.Hold:output_type -> wqkv.v1.HoldResponse
+	18, // 40: wqkv.v1.KV.Capture:output_type -> wqkv.v1.CaptureResponse
+	20, // 41: wqkv.v1.KV.Void:output_type -> wqkv.v1.VoidResponse
+	22, // 42: wqkv.v1.KV.Scan:output_type -> wqkv.v1.ScanResponse
+	32, // [32:43] is the sub-list for method output_type
+	21, // [21:32] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_kv_proto_init() }
@@ -2055,6 +2220,15 @@ func file_wqkv_v1_kv_proto_init() {
 	file_wqkv_v1_kv_proto_msgTypes[5].OneofWrappers = []any{}
 	file_wqkv_v1_kv_proto_msgTypes[7].OneofWrappers = []any{}
 	file_wqkv_v1_kv_proto_msgTypes[9].OneofWrappers = []any{}
+	file_wqkv_v1_kv_proto_msgTypes[11].OneofWrappers = []any{
+		(*ResolveRequest_Put)(nil),
+		(*ResolveRequest_Delete)(nil),
+		(*ResolveRequest_Add)(nil),
+		(*ResolveRequest_Transfer)(nil),
+		(*ResolveRequest_Hold)(nil),
+		(*ResolveRequest_Capture)(nil),
+		(*ResolveRequest_Void)(nil),
+	}
 	file_wqkv_v1_kv_proto_msgTypes[12].OneofWrappers = []any{}
 	file_wqkv_v1_kv_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}

@@ -47,7 +47,7 @@ func (c *Command) appendArguments(dst []byte) []byte {
 	case Import:
 		return c.Import.appendTrailer(codec.AppendBytes(c.Import.appendTo(dst), c.Value))
 	case Resolve:
-		return binary.AppendVarint(dst, c.FirstSentMs)
+		return c.appendResolve(dst)
 	case Transfer:
 		return c.Transfer.appendTo(dst)
 	case Capture:
@@ -71,7 +71,7 @@ func (c *Command) Decode(src []byte) error {
 	c.Kind, c.Flags, src = cutHeader(src)
 	reader := codec.NewReader(src)
 	c.Key = reader.Bytes()
-	if c.Kind.IsWrite() && c.Flags&^knownFlags == 0 {
+	if c.Kind.IsWrite() && c.Flags&^knownFlags == 0 && (c.Kind == Resolve || c.Flags&FlagResolvedWrite == 0) {
 		copy(c.RequestID[:], reader.Take(len(c.RequestID)))
 	} else if c.Flags != 0 {
 		reader.Fail()
@@ -116,7 +116,7 @@ func (c *Command) readArguments(reader *codec.Reader) {
 		c.Value = reader.Bytes()
 		c.Import.readTrailer(reader)
 	case Resolve:
-		c.FirstSentMs = reader.Varint()
+		c.readResolve(reader)
 	case Transfer:
 		c.Transfer.readFrom(reader)
 	case Capture:

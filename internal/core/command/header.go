@@ -21,10 +21,12 @@ const (
 	flagFirstSent Flags = 1 << 8
 	// flagSentAt announces CaptureArguments.SentAtMs after the identity, in the same way.
 	flagSentAt Flags = 1 << 9
+	// FlagResolvedWrite means that a Resolve carries the write that it settles: see BuildResolve.
+	FlagResolvedWrite Flags = 1 << 10
 
 	shortHeaderFlags = FlagSmallOutcome | FlagDefaultMinimum | FlagIdempotencyKey
 	// knownFlags are those that Decode accepts.
-	knownFlags = shortHeaderFlags | flagFirstSent | flagSentAt
+	knownFlags = shortHeaderFlags | flagFirstSent | flagSentAt | FlagResolvedWrite
 )
 
 const (

@@ -75,8 +75,8 @@ func (c *Command) validateIdentity() error {
 	return nil
 }
 
-// GetResolvableID returns the request ID by which a Resolve reports the outcome of c, or zero. The ID
-// of a Capture or a Void is that of the hold, which is applied whatever has become of them.
+// GetResolvableID returns the request ID that a caller needs to repeat or resolve c, or zero. A Resolve,
+// a Capture and a Void have the ID of another write, which their caller knows.
 func (c *Command) GetResolvableID() RequestID {
 	if c.Kind.NamesEarlierWrite() {
 		return RequestID{}

@@ -73,6 +73,8 @@ const (
 	isWrite
 	namesEarlierWrite
 	isClosing
+	// isResolvable lets a Resolve carry a write of the kind.
+	isResolvable
 	isSettling
 	isShardWide
 	isLeaderOnly
@@ -106,15 +108,15 @@ var kinds = [...]kindInfo{
 	Get:     {name: "get", properties: isRead | needsValidKey | isAllowedOnSystemShard},
 	Scan:    {name: "scan", properties: isRead | isAllowedOnSystemShard},
 	Turn:    {name: "turn", properties: isRead | needsValidKey},
-	Put:     {name: "put", properties: isWrite | isAllowedOnSystemShard},
-	Delete:  {name: "delete", properties: isWrite | isAllowedOnSystemShard},
-	Add:     {name: "add", properties: isWrite | isAllowedOnSystemShard},
+	Put:     {name: "put", properties: isWrite | isResolvable | isAllowedOnSystemShard},
+	Delete:  {name: "delete", properties: isWrite | isResolvable | isAllowedOnSystemShard},
+	Add:     {name: "add", properties: isWrite | isResolvable | isAllowedOnSystemShard},
 	Import:  {name: "import", properties: isWrite | isAllowedOnSystemShard},
 	Resolve: {name: "resolve", properties: isWrite | namesEarlierWrite | isSettling | isAllowedOnSystemShard},
 
-	Transfer: {name: "transfer", properties: isWrite | needsShardCount},
-	Capture:  {name: "capture", properties: isWrite | namesEarlierWrite | isClosing | isSettling | needsShardCount},
-	Void:     {name: "void", properties: isWrite | namesEarlierWrite | isClosing | isSettling},
+	Transfer: {name: "transfer", properties: isWrite | isResolvable | needsShardCount},
+	Capture:  {name: "capture", properties: isWrite | isResolvable | namesEarlierWrite | isClosing | isSettling | needsShardCount},
+	Void:     {name: "void", properties: isWrite | isResolvable | namesEarlierWrite | isClosing | isSettling},
 	Credit:   {name: "credit", properties: isSettling | needsValidKey},
 	Settle:   {name: "settle", properties: isLeaderOnly | preservesSnapshot},
 	Refund:   {name: "refund", properties: isLeaderOnly, decode: adaptDecoder(decodeRefund)},

@@ -19,6 +19,10 @@ func (c *Command) Validate(maxValueBytes int) error {
 	if !c.Kind.IsKnown() {
 		return fmt.Errorf("unknown command kind %d", uint8(c.Kind))
 	}
+	if c.HasResolvedWrite() {
+		write := c.GetResolvedWrite()
+		return write.Validate(maxValueBytes)
+	}
 	if err := c.validateKey(); err != nil {
 		return err
 	}

@@ -78,9 +78,10 @@ func (s *Store) resolveWrite(request *command.Command, keyHash uint64, result *c
 }
 
 // WouldCancel reports whether a Resolve, Capture or Void would add the record of a cancellation.
-func (s *Store) WouldCancel(request *command.Command) bool {
+func (s *Store) WouldCancel(submitted *command.Command) bool {
+	request := new(submitted.GetResolvedWrite())
 	digest, firstSentMs := s.outcomes.DigestRequest(request, command.HashKey(request.Key)), request.FirstSentMs
-	if request.Kind != command.Resolve {
+	if request.Kind.IsClosing() {
 		if s.outcomes.HasClosing(digest.Identity) {
 			return false
 		}

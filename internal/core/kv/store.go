@@ -117,7 +117,7 @@ func (s *Store) Apply(index uint64, encoded []byte, keyHash uint64, result *comm
 func (s *Store) applyPaymentStep(request *command.Command, keyHash, version uint64, result *command.Result) {
 	switch request.Kind {
 	case command.Resolve:
-		s.resolveWrite(request, keyHash, result)
+		s.applyResolve(request, keyHash, version, result)
 	case command.Capture, command.Void:
 		s.payments.ApplyClosing(request, keyHash, version, result)
 	case command.Credit:

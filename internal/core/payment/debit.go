@@ -21,6 +21,8 @@ type debit struct {
 	// version and balance are those of From after the debit.
 	version uint64
 	balance int64
+	// canceledClosings has an effect only in an open hold. It is 0 below protocol version 5.
+	canceledClosings closingSet
 }
 
 const (
@@ -43,7 +45,10 @@ func (d *debit) getOutcome() outcome.First {
 
 func (d *debit) appendTo(dst []byte) []byte {
 	id := d.Identity
-	dst = d.getOutcome().AppendTo(id.AppendTo(dst))
+	// A debit's outcome has no reason, so every encoding of a hold has that byte free, also in a backup.
+	first := d.getOutcome()
+	first.Reason = command.Reason(d.canceledClosings)
+	dst = first.AppendTo(id.AppendTo(dst))
 	dst = binary.AppendUvarint(d.AppendTimestamp(dst), uint64(d.Amount))
 	return codec.AppendBytes(codec.AppendBytes(dst, d.From), d.To)
 }
@@ -52,6 +57,7 @@ func readDebit(reader *codec.Reader) debit {
 	id, first := outcome.ReadIdentity(reader), outcome.ReadFirst(reader)
 	decoded := debit{Digest: outcome.Digest{Identity: id, Fingerprint: first.Fingerprint}, version: first.Version, balance: first.Balance}
 	decoded.ReadTimestamp(reader)
+	decoded.canceledClosings = closingSet(first.Reason)
 	decoded.Amount = int64(reader.Count(math.MaxInt64))
 	decoded.setKeys(reader.Bytes(), reader.Bytes())
 	if !keys.IsWithinLimits(decoded.From, nil) || !keys.IsWithinLimits(decoded.To, nil) || id.KeyHash != command.HashKey(decoded.From) {

@@ -99,6 +99,8 @@ func (s *State) ApplyClosing(request *command.Command, keyHash, version uint64, 
 	}
 	first, isPending, isClosed := s.outcomes.FindFirstOutcome(&closing)
 	switch {
+	case open != nil && !isPending && open.isCanceled(request.Kind):
+		outcome.First{Reason: command.ReasonCanceled}.FillResult(result)
 	case open != nil && !isPending && request.Kind == command.Capture:
 		s.captureHold(open, request, closing, version, result)
 	case open != nil && !isPending:

@@ -27,6 +27,7 @@ type form struct {
 var forms = [...]form{
 	{command.Transfer, "transfer_with_hold_timeout", "Transfer has hold_timeout: call Hold to open a hold"},
 	{command.Capture, "capture_without_amount", "Capture has neither amount nor capture_all: set one of them"},
+	{command.Resolve, "resolve_by_key", `Resolve has only a key and an identity: pass the original write, as in {"transfer": {...}}`},
 	{command.Put, "decimal_value", `value is bytes whose base64 is a decimal number, as from "value": "1250" in grpcurl: ` +
 		`use balance to store the number, or binary_value for these bytes`},
 }
@@ -55,8 +56,9 @@ func (g *Gate) Admit(request *command.Command, flags command.SessionFlags, sende
 	if flags&command.SessionOldForm == 0 && !isOldCommand(request, senderVersion) {
 		return nil
 	}
+	kind := request.GetResolvedWrite().Kind
 	for index, old := range forms {
-		if old.kind != request.Kind {
+		if old.kind != kind {
 			continue
 		}
 		if clusterMap.GetAPIVersion() > placement.OldAPIVersion {
@@ -70,9 +72,10 @@ func (g *Gate) Admit(request *command.Command, flags command.SessionFlags, sende
 }
 
 // isOldCommand recognizes the forms that a Go client, a command or a proxy of protocol version 4 sends without a mark.
-// Such a sender encodes a missing amount as a later one encodes capture_all.
+// A later sender encodes capture_all and the Resolve of an Update in the same way.
 func isOldCommand(request *command.Command, senderVersion protocol.Version) bool {
-	return senderVersion < protocol.Version5 && request.Kind == command.Capture && request.Capture.Amount == 0
+	return senderVersion < protocol.Version5 &&
+		(request.Kind == command.Capture && request.Capture.Amount == 0 || request.Kind == command.Resolve && !request.HasResolvedWrite())
 }
 
 // ListUses returns the forms that the gate has accepted.

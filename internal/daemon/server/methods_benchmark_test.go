@@ -88,7 +88,8 @@ func BenchmarkMethods(b *testing.B) {
 		},
 		"Add": func(number int64) []command.Command { return buildMix(5 * number) },
 		"Resolve": func(number int64) []command.Command {
-			return []command.Command{{Kind: command.Resolve, Key: formatAccountKey(number), RequestID: command.NewRequestID()}}
+			put := buildPut(formatAccountKey(number), []byte("1"))
+			return []command.Command{put.BuildResolve()}
 		},
 		"Transfer":     func(number int64) []command.Command { return []command.Command{buildTransfer(number, 0)} },
 		"Hold+Capture": buildSettledHold(command.Capture),

@@ -75,13 +75,30 @@ func TestPaymentAPI(t *testing.T) {
 	})
 
 	t.Run("resolve", func(t *testing.T) {
-		last.expectJSON(t, "Resolve", `{"key":"k","idempotency_key":"credit"}`, `{"outcome":"applied","applied":true,"balance":"-70"}`)
-		last.expectJSON(t, "Resolve", `{"key":"k","idempotency_key":"debit"}`, `{"outcome":"rejected","applied":false,"reason":"below_min_balance"}`)
+		last.expectJSON(t, "Resolve", `{"add":{"key":"k","delta":30,"idempotency_key":"credit"}}`, `{"outcome":"applied","applied":true,"balance":"-70"}`)
+		last.expectJSON(t, "Resolve", `{"add":{"key":"k","delta":-1,"idempotency_key":"debit"}}`, `{"outcome":"rejected","applied":false,"reason":"below_min_balance"}`)
 		id := newRequestID()
-		last.expectJSON(t, "Resolve", fmt.Sprintf(`{"key":"k","request_id":%q}`, id), `{"outcome":"canceled","applied":false}`)
+		last.expectJSON(t, "Resolve", fmt.Sprintf(`{"add":{"key":"k","delta":5,"request_id":%q}}`, id), `{"outcome":"canceled","applied":false}`)
 		first.expectJSON(t, "Add", fmt.Sprintf(`{"key":"k","delta":5,"request_id":%q}`, id), `{"applied":false,"reason":"canceled","balance":"-70"}`)
-		future := &wqkvv1.ResolveRequest{Key: "k", IdempotencyKey: "later", FirstSentAt: timestamppb.New(time.Now().Add(time.Hour))}
-		expectCallError(t, first.kv.Resolve, future, connect.CodeInvalidArgument, "first_sent_at")
+		future := &wqkvv1.AddRequest{Key: "k", Delta: new(int64(1)), IdempotencyKey: "later", FirstSentAt: timestamppb.New(time.Now().Add(time.Hour))}
+		resolve := &wqkvv1.ResolveRequest{Write: &wqkvv1.ResolveRequest_Add{Add: future}}
+		expectCallError(t, first.kv.Resolve, resolve, connect.CodeInvalidArgument, "first_sent_at")
+		future.ProtoReflect().SetUnknown([]byte{15 << 3, 1})
+		expectCallError(t, first.kv.Resolve, resolve, connect.CodeInvalidArgument, "add: request has unknown field number 15")
+
+		// The refused debit has the identity of an applied credit.
+		last.expectJSON(t, "Resolve", `{"add":{"key":"k","delta":-500,"idempotency_key":"credit"}}`, `{"code":"failed_precondition"}`)
+		// The bytes of "150=" are those of the number "150".
+		put := `{"key":"text","value":"150=","overwrite":true,"idempotency_key":"put"}`
+		first.expectJSON(t, "Put", put, `{"applied":true}`)
+		last.expectJSON(t, "Resolve", `{"put":`+put+`}`, `{"outcome":"applied"}`)
+		for _, body := range []string{
+			`{}`, `{"add":{}}`, `{"key":"k","idempotency_key":"credit"}`, `{"key":"text","put":` + put + `}`,
+			`{"put":` + strings.Replace(put, "150=", "1250", 1) + `}`, `{"add":{"key":"k","delta":30}}`,
+			`{"transfer":{"from":"k","to":"k","amount":1,"idempotency_key":"t"}}`, `{"capture":{"from":"k","idempotency_key":"t"}}`,
+		} {
+			last.expectJSON(t, "Resolve", body, `{"code":"invalid_argument"}`)
+		}
 	})
 
 	t.Run("transfers and holds", func(t *testing.T) {
@@ -102,6 +119,8 @@ func TestPaymentAPI(t *testing.T) {
 		}
 		expectMessage(t, mustCall(t, last.kv.Hold, hold), held)
 		expectMessage(t, held, &wqkvv1.HoldResponse{Applied: true, ExpiresAt: held.ExpiresAt, FromBalance: 20, Version: mustCall(t, last.kv.Get, &wqkvv1.GetRequest{Key: "payer"}).Version})
+		resolved := mustCall(t, last.kv.Resolve, &wqkvv1.ResolveRequest{Write: &wqkvv1.ResolveRequest_Hold{Hold: hold}})
+		expectMessage(t, resolved, &wqkvv1.ResolveResponse{Outcome: "applied", Applied: new(true), Balance: 20, Version: held.Version, ExpiresAt: held.ExpiresAt})
 		waitForStatus(t, last, "the status shows the hold", func(status *wqkvv1.ClusterStatus) bool { return status.GetPayments().GetHeldAmount() == 50 })
 		expectCallError(t, last.kv.Capture, &wqkvv1.CaptureRequest{From: "payer", RequestId: id, Amount: new(int64(0))}, connect.CodeInvalidArgument, "amount")
 		expectMessage(t, mustCall(t, last.kv.Capture, &wqkvv1.CaptureRequest{From: "payer", RequestId: id, Amount: new(int64(40))}), &wqkvv1.CaptureResponse{Applied: true})

@@ -44,17 +44,24 @@ func isDecodedDecimal(value []byte) bool {
 
 // checkJSONRequest refuses a value whose text is a decimal number. message is decoded from encoded.
 func checkJSONRequest(encoded []byte, message proto.Message) error {
-	put, isPut := message.(*wqkvv1.PutRequest)
-	if !isPut || !mayBeDecimal(put.Value) {
+	put, _ := message.(*wqkvv1.PutRequest)
+	if resolve, ok := message.(*wqkvv1.ResolveRequest); ok {
+		put = resolve.GetPut()
+	}
+	if !mayBeDecimal(put.GetValue()) {
 		return nil
 	}
+	// The request has passed protojson, so only one of the two values is set.
 	var text struct {
 		Value string `json:"value"`
+		Put   struct {
+			Value string `json:"value"`
+		} `json:"put"`
 	}
 	if err := json.Unmarshal(encoded, &text); err != nil {
 		return err
 	}
-	if decimalPattern.MatchString(lineBreakRemover.Replace(text.Value)) {
+	if decimalPattern.MatchString(lineBreakRemover.Replace(text.Value + text.Put.Value)) {
 		return errAmbiguousValue
 	}
 	// The text has decided, so isDecodedDecimal must not refuse "150=" for its equal bytes.

@@ -30,11 +30,16 @@ var keyMethods = []*keyMethod{
 type identifiedRequest interface {
 	GetRequestId() string
 	GetIdempotencyKey() string
+	GetFirstSentAt() *timestamppb.Timestamp
 }
 
 func buildWrite(kind command.Kind, key string, request identifiedRequest) (write command.Command, err error) {
 	write.Kind, write.Key = kind, []byte(key)
 	err = write.ParseIdentity(request.GetRequestId(), request.GetIdempotencyKey())
+	if err == nil && request.GetFirstSentAt() != nil {
+		write.FirstSentMs = request.GetFirstSentAt().AsTime().UnixMilli()
+		err = request.GetFirstSentAt().CheckValid()
+	}
 	return write, err
 }
 
@@ -106,27 +111,6 @@ func buildAddResponse(result *command.Result) *wqkvv1.AddResponse {
 	return &wqkvv1.AddResponse{Applied: isApplied(result), Balance: result.Balance, Version: result.Version, Reason: result.GetRejection()}
 }
 
-func buildResolveCommand(request *wqkvv1.ResolveRequest) (command.Command, error) {
-	resolve, err := buildWrite(command.Resolve, request.Key, request)
-	return addFirstSend(resolve, err, request.FirstSentAt)
-}
-
-// addFirstSend completes the results of buildWrite with firstSentAt, which may be nil.
-func addFirstSend(write command.Command, err error, firstSentAt *timestamppb.Timestamp) (command.Command, error) {
-	if err == nil && firstSentAt != nil {
-		write.FirstSentMs, err = firstSentAt.AsTime().UnixMilli(), firstSentAt.CheckValid()
-	}
-	return write, err
-}
-
-func buildResolveResponse(result *command.Result) *wqkvv1.ResolveResponse {
-	response := &wqkvv1.ResolveResponse{Outcome: result.GetResolveOutcome(), Reason: result.GetRejection(), Version: result.Version, Balance: result.Balance}
-	if result.Status != command.StatusNotFound {
-		response.Applied = new(isApplied(result))
-	}
-	return response
-}
-
 // debitRequest is the request of a Transfer or a Hold.
 type debitRequest interface {
 	identifiedRequest
@@ -168,10 +152,16 @@ func buildHoldCommand(request *wqkvv1.HoldRequest) (command.Command, error) {
 
 func buildHoldResponse(result *command.Result) *wqkvv1.HoldResponse {
 	response := &wqkvv1.HoldResponse{Applied: isApplied(result), FromBalance: result.Balance, Version: result.Version, Reason: result.GetRejection()}
-	if result.ExpiresAtMs != 0 {
-		response.ExpiresAt = timestamppb.New(time.UnixMilli(result.ExpiresAtMs))
-	}
+	response.ExpiresAt = convertExpiresAt(result)
 	return response
+}
+
+// convertExpiresAt returns nil unless result is that of an open hold.
+func convertExpiresAt(result *command.Result) *timestamppb.Timestamp {
+	if result.ExpiresAtMs == 0 {
+		return nil
+	}
+	return timestamppb.New(time.UnixMilli(result.ExpiresAtMs))
 }
 
 func buildCaptureCommand(request *wqkvv1.CaptureRequest) (command.Command, error) {
@@ -180,7 +170,7 @@ func buildCaptureCommand(request *wqkvv1.CaptureRequest) (command.Command, error
 	if err == nil {
 		err = capture.SetCaptureAmount(request.Amount, request.GetCaptureAll() || capture.IsOldForm)
 	}
-	return addFirstSend(capture, err, request.FirstSentAt)
+	return capture, err
 }
 
 func buildCaptureResponse(result *command.Result) *wqkvv1.CaptureResponse {
@@ -188,8 +178,7 @@ func buildCaptureResponse(result *command.Result) *wqkvv1.CaptureResponse {
 }
 
 func buildVoidCommand(request *wqkvv1.VoidRequest) (command.Command, error) {
-	void, err := buildWrite(command.Void, request.From, request)
-	return addFirstSend(void, err, request.FirstSentAt)
+	return buildWrite(command.Void, request.From, request)
 }
 
 func buildVoidResponse(result *command.Result) *wqkvv1.VoidResponse {

@@ -36,6 +36,7 @@ func (c *cluster) handleAnswer(responder *process, answered *attempt, result *co
 		c.tracef("shard %d %s answers %v %s #%d: %+v %s", subject.key.shard.id, responder.name, kind, subject.key.name, subject.invokedAt, actual, result.Message)
 	}
 	switch {
+	case result.Status == command.StatusReused && hasOtherArguments(&subject.command):
 	case result.Status == command.StatusReused:
 		failf("%s reports that request %v was reused", responder.name, subject.command.RequestID)
 	case result.Status == command.StatusUnknown || result.Status == command.StatusExpired:

@@ -188,7 +188,9 @@ func (o *shardOracle) applyCommand(entry *logEntry) {
 	case write.dated != nil && o.followDatedWrite(write, entry, &result):
 		return
 	case request.Kind == command.Resolve:
-		o.applyResolve(write, &result)
+		if !o.checkReuse(&request, &result, write.committedAt != 0) {
+			o.applyResolve(write, &result)
+		}
 		return
 	case o.isExpired(&request):
 		o.cluster.count("expired request in the log")

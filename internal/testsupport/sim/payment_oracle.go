@@ -5,6 +5,7 @@ package sim
 //   - A transfer is settled only after its credit, and refunded only after its refusal, and each happens once.
 //   - Each credit proves its transfer, and no link stops, since no shard loses a committed entry.
 //   - A link whose stall is logged takes no transfer until its next settlement.
+//   - A Resolve moves no money, and no Capture or Void applies after its cancellation.
 //   - A hold never expires before its timeout.
 //   - After every entry each key agrees with the model, and the keys, holds and uncredited
 //     transfers in the stores' snapshots sum to what Put, Delete and Add have created.
@@ -88,6 +89,9 @@ func (o *shardOracle) applyPaymentCommand(request *command.Command, result *comm
 	case command.Transfer:
 		o.followTransfer(subject, result, version)
 	case command.Resolve, command.Capture, command.Void:
+		if request.Kind == command.Resolve && !request.ResolvedKind.IsClosing() {
+			o.checkReuse(request, result, subject.committedAt != 0)
+		}
 		o.followClosing(subject, request, version)
 	case command.Credit:
 		if subject = c.checkCredit(o.id, request); subject.phase != phaseDebited {
@@ -173,7 +177,9 @@ func (o *shardOracle) followClosing(subject *payment, request *command.Command, 
 	switch c, amount := o.cluster, subject.command.Transfer.Amount; {
 	case subject.phase == phaseUnseen:
 		c.enterPhase(subject, phaseCanceled) // or its request ID has expired, which has the same effect
-	case subject.phase != phaseHeld:
+	case subject.phase != phaseHeld || slices.Contains(subject.canceledClosings, request.Kind):
+	case request.ResolvedKind.IsClosing():
+		subject.canceledClosings = append(subject.canceledClosings, request.ResolvedKind)
 	case request.Kind == command.Void:
 		c.returnAmount(subject, amount, version)
 		c.enterPhase(subject, phaseVoided)

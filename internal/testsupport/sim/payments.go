@@ -48,6 +48,8 @@ type payment struct {
 	// captureAmount is that of every Capture of a hold, and transitAmount what is or was in transit.
 	captureAmount, transitAmount int64
 	isSettled                    bool
+	// canceledClosings are the kinds that a Resolve has canceled while the hold was open.
+	canceledClosings []command.Kind
 }
 
 func (p *payment) isHold() bool { return p.command.Transfer.HoldTimeoutMs > 0 }
@@ -118,6 +120,12 @@ func (c *cluster) sendFollowUp(subject *payment, kind command.Kind) {
 	if kind == command.Capture && request.Capture.Amount == 0 {
 		request.Capture.Amount = pick(c.random, 0, subject.command.Transfer.Amount) // the two are the same request
 	}
+	if kind == command.Resolve {
+		request = c.buildResolve(subject.key, subject.command)
+	} else if subject.key.resolvesWrites() && c.drawPercent(25) {
+		request = request.BuildResolve()
+		check = func(result *command.Result) { subject.checkResolvedClosing(kind, result) }
+	}
 	if !c.areClientsStopped {
 		c.sendOperation(c.newCheckedOperation(subject.key, request, check))
 	}
@@ -164,7 +172,24 @@ func (p *payment) checkTransferAnswer(result *command.Result) {
 	}
 }
 
+// checkResolvedClosing checks the answer to the Resolve of a Capture or a Void.
+func (p *payment) checkResolvedClosing(kind command.Kind, result *command.Result) {
+	p.key.shard.cluster.count(fmt.Sprint("resolved ", kind, ": ", result.Reason))
+	switch result.Reason {
+	case command.ReasonPending:
+		p.requirePhase("pending", phaseDebited, phaseCredited, phaseRefused, phaseRefunded)
+	case command.ReasonExpired:
+		p.checkTransferAnswer(result)
+	default:
+		p.checkClosingAnswer(kind, result)
+	}
+}
+
 func (p *payment) checkClosingAnswer(kind command.Kind, result *command.Result) {
+	if result.Reason == command.ReasonCanceled && slices.Contains(p.canceledClosings, kind) {
+		p.key.shard.cluster.count(fmt.Sprint(kind, ": canceled"))
+		return
+	}
 	allowed := map[command.Reason][]paymentPhase{
 		command.ReasonNone:                {phaseCredited},
 		command.ReasonDestinationNotFound: {phaseRefunded},

@@ -77,6 +77,7 @@ func (c *cluster) callRouter(r *routerHost, called *operation, timeout time.Dura
 			failf("the router ended call #%d twice, or after its deadline %v", called.invokedAt, deadline)
 		case status.IsDefinite():
 			c.checkDefiniteAnswer("the router", called, oldestState, result)
+		case status == command.StatusReused && hasOtherArguments(&called.command):
 		case status == command.StatusRedirect || status == command.StatusReused || isRead && status == command.StatusUnknown:
 			failf("the router ended %v #%d with status %v", called.command.Kind, called.invokedAt, status)
 		case !isRead && status != command.StatusUnknown && status != command.StatusExpired:

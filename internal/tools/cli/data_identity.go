@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"time"
 	"unicode/utf8"
 
 	"al.essio.dev/pkg/shellescape"
@@ -66,7 +67,8 @@ func (e writeError) Unwrap() error { return e.error }
 type writeFlags struct {
 	*clientFlags
 	requestID, idempotencyKey string
-	// namesEarlierWrite is true if the identity is not the command's own, so that only a repeat settles the command.
+	firstSentAt               time.Time
+	// namesEarlierWrite is true if the identity is that of a hold, and so already among the command's flags.
 	namesEarlierWrite bool
 }
 
@@ -74,6 +76,8 @@ func addIdentityFlags(command *cobra.Command, requestIDUsage, idempotencyKeyUsag
 	flags := &writeFlags{clientFlags: addClientFlags(command)}
 	command.Flags().StringVar(&flags.requestID, "request-id", "", requestIDUsage)
 	command.Flags().StringVar(&flags.idempotencyKey, "idempotency-key", "", idempotencyKeyUsage)
+	command.Flags().TimeVar(&flags.firstSentAt, "first-sent-at", time.Time{}, []string{time.RFC3339},
+		"with --idempotency-key: the RFC 3339 `time` at which that key was first sent")
 	command.MarkFlagsMutuallyExclusive("request-id", "idempotency-key")
 	return flags
 }
@@ -83,9 +87,9 @@ func addWriteFlags(command *cobra.Command) *writeFlags {
 		"any `text` of up to 255 bytes in place of --request-id; it is remembered for idempotency_retention")
 }
 
-// addEarlierWriteFlags requires the identity of the write that subject describes.
-func addEarlierWriteFlags(command *cobra.Command, subject string) *writeFlags {
-	flags := addIdentityFlags(command, "`UUID` of the "+subject, "idempotency `key` of the "+subject)
+// addHoldIdentityFlags requires the identity of a hold.
+func addHoldIdentityFlags(command *cobra.Command) *writeFlags {
+	flags := addIdentityFlags(command, "`UUID` of the hold", "idempotency `key` of the hold")
 	command.MarkFlagsOneRequired("request-id", "idempotency-key")
 	flags.namesEarlierWrite = true
 	return flags
@@ -106,11 +110,9 @@ func (f *writeFlags) readIdentity(command *cobra.Command) (id writeIdentity, err
 
 // explainFailure adds to the error of a write its identity, and how to settle it.
 func (f *writeFlags) explainFailure(id writeIdentity, err error) error {
-	advice := "repeat the command with " + id.formatFlag()
-	if f.namesEarlierWrite {
-		advice = "repeat the command"
-	} else if id.isGenerated { // resolve compares no arguments, so for a reused identity it reports the other write
-		advice = "run `wqkv resolve` or " + advice
+	advice := "repeat the command, or run it under `wqkv resolve`"
+	if !f.namesEarlierWrite {
+		advice += ", with " + id.formatFlag()
 	}
 	isRefusal := errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrResourceExhausted)
 	switch {

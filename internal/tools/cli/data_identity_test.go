@@ -49,7 +49,7 @@ func TestRepeatWithPrintedIdentityAppliesOnce(t *testing.T) {
 		if idempotencyKey != "" {
 			first = append(slices.Clone(arguments), "--idempotency-key="+idempotencyKey)
 		}
-		_, flag, _ := strings.Cut(runWithClosedOutput(t, exitUnknown, first...), "repeat the command with ")
+		_, flag, _ := strings.Cut(runWithClosedOutput(t, exitUnknown, first...), "`wqkv resolve`, with ")
 		if result := runJSONCommand[jsonWriteResult](t, exitSuccess, append(arguments, splitInShell(t, flag)...)...); *result.Balance != 5 {
 			t.Errorf("the balance is %d after a repeat with %s, expected 5", *result.Balance, flag)
 		}

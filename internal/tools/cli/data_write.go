@@ -26,15 +26,35 @@ type jsonWriteResult struct {
 	jsonIdentity
 }
 
-// runWrite calls write and prints its result, in which addDetails sets the fields of one kind of write.
-func (f *writeFlags) runWrite(
-	command *cobra.Command,
-	write func(context.Context, *client.Client, writeIdentity) (client.WriteResult, error),
+func newWriteCommands() []*cobra.Command {
+	return []*cobra.Command{
+		newPutCommand(), newAddCommand(), newDeleteCommand(), newTransferCommand(), newHoldCommand(), newCaptureCommand(), newVoidCommand(),
+	}
+}
+
+// identityFields point into a request.
+type identityFields struct {
+	requestID      *client.RequestID
+	idempotencyKey *string
+	firstSentAt    *time.Time
+}
+
+// runWrite completes request with the identity from the flags, and resolves or sends it.
+// It prints the result, in which addDetails sets the fields of one kind of write.
+func runWrite[Request client.Write](
+	command *cobra.Command, f *writeFlags, request *Request, fields identityFields,
+	send func(*client.Client, context.Context, Request) (client.WriteResult, error),
 	addDetails func(client.WriteResult, *jsonWriteResult),
 ) error {
 	id, err := f.readIdentity(command)
 	if err != nil {
 		return err
+	}
+	*fields.requestID = id.RequestID
+	*fields.idempotencyKey = id.IdempotencyKey
+	*fields.firstSentAt = f.firstSentAt
+	if isResolving(command) {
+		return resolveWrite(command, f.clientFlags, *request, id)
 	}
 	store, err := f.openClient(command.Context())
 	if err != nil {
@@ -43,8 +63,9 @@ func (f *writeFlags) runWrite(
 	defer store.Close()
 	if id.isGenerated {
 		id.RequestID = store.NewRequestID() // its UUID version depends on the cluster
+		*fields.requestID = id.RequestID
 	}
-	result, err := write(command.Context(), store, id)
+	result, err := send(store, command.Context(), *request)
 	if err != nil {
 		return f.explainFailure(id, err)
 	}
@@ -124,10 +145,8 @@ func newPutCommand() *cobra.Command {
 		if len(request.Value) > client.MaxValueBytes {
 			return newUsageError("the value exceeds the limit of %d bytes", client.MaxValueBytes)
 		}
-		return flags.runWrite(command, func(ctx context.Context, store *client.Client, id writeIdentity) (client.WriteResult, error) {
-			request.RequestID, request.IdempotencyKey = id.RequestID, id.IdempotencyKey
-			return store.Put(ctx, request)
-		}, func(result client.WriteResult, report *jsonWriteResult) {
+		identity := identityFields{&request.RequestID, &request.IdempotencyKey, &request.FirstSentAt}
+		return runWrite(command, flags, &request, identity, (*client.Client).Put, func(result client.WriteResult, report *jsonWriteResult) {
 			if !result.Applied && result.Version != 0 {
 				report.JSONValue = bulk.BuildJSONValue(result.Value)
 			}
@@ -150,10 +169,9 @@ func newDeleteCommand() *cobra.Command {
 	addConditionFlags(command, &request.ExpectedVersion, &request.Overwrite)
 	command.MarkFlagsOneRequired("expected-version", "overwrite")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return flags.runWrite(command, func(ctx context.Context, store *client.Client, id writeIdentity) (client.WriteResult, error) {
-			request.Key, request.RequestID, request.IdempotencyKey = arguments[0], id.RequestID, id.IdempotencyKey
-			return store.Delete(ctx, request)
-		}, addNoDetails)
+		request.Key = arguments[0]
+		identity := identityFields{&request.RequestID, &request.IdempotencyKey, &request.FirstSentAt}
+		return runWrite(command, flags, &request, identity, (*client.Client).Delete, addNoDetails)
 	}
 	return command
 }
@@ -183,10 +201,9 @@ func newAddCommand() *cobra.Command {
 		if command.Flags().Changed("max-balance") {
 			request.MaxBalance = &maxBalance
 		}
-		return flags.runWrite(command, func(ctx context.Context, store *client.Client, id writeIdentity) (client.WriteResult, error) {
-			request.Key, request.RequestID, request.IdempotencyKey = arguments[0], id.RequestID, id.IdempotencyKey
-			return store.Add(ctx, request)
-		}, func(result client.WriteResult, report *jsonWriteResult) {
+		request.Key = arguments[0]
+		identity := identityFields{&request.RequestID, &request.IdempotencyKey, &request.FirstSentAt}
+		return runWrite(command, flags, &request, identity, (*client.Client).Add, func(result client.WriteResult, report *jsonWriteResult) {
 			if hasBalance(result) {
 				report.Balance = &result.Balance
 			}

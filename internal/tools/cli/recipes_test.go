@@ -24,7 +24,7 @@ func TestReconciliationRecipeCancelsAfterKeysWereForgotten(t *testing.T) {
 	t.Setenv("WQKV_ENDPOINTS", strings.Join(cluster.ListEndpoints(), ","))
 	t.Setenv("WQKV_TIMEOUT", "1m")
 	runCommand(t, exitSuccess, "put", "account/1", "0", "--idempotency-key=open")
-	resolveOpening := []string{"resolve", "account/1", "--idempotency-key=open"}
+	resolveOpening := []string{"resolve", "put", "account/1", "0", "--idempotency-key=open"}
 	for deadline := time.Now().Add(2 * time.Minute); Run(t.Context(), resolveOpening, nil, io.Discard, io.Discard) != exitFailedPrecondition; time.Sleep(pollInterval) {
 		if time.Now().After(deadline) {
 			t.Fatal("the idempotency key was not forgotten")

@@ -32,7 +32,7 @@ func TestRestoreCancelsNoIdempotencyKey(t *testing.T) {
 	// An open cluster is no valid target, even before it has canceled the saved key.
 	openCluster := startTestCluster(t, 5)
 	requireSubstring(t, runCommand(t, exitFailure, "restore", directory).stderr, "not created with `wqkv init --for-restore`")
-	requireSubstring(t, runCommand(t, exitRejected, "resolve", "account/1", "--idempotency-key=saved", firstSentAt).stdout, "canceled")
+	requireSubstring(t, runCommand(t, exitRejected, "resolve", "add", "account/1", "100", "--create", "--idempotency-key=saved", firstSentAt).stdout, "canceled")
 	requireSubstring(t, runCommand(t, exitFailure, "restore", directory).stderr, "--for-restore")
 	failOnError(t, openCluster.Stop())
 
@@ -42,19 +42,19 @@ func TestRestoreCancelsNoIdempotencyKey(t *testing.T) {
 	requireSubstring(t, runCommand(t, exitSuccess, initArguments...).stdout, "refuses clients")
 	failOnError(t, closedCluster.RestartNode("n1"))
 	failOnError(t, closedCluster.WaitForNodes(t.Context()))
-	runCommand(t, exitUnavailable, "resolve", "account/1", "--idempotency-key=saved", firstSentAt)
+	runCommand(t, exitUnavailable, "resolve", "add", "account/1", "100", "--create", "--idempotency-key=saved", firstSentAt)
 	checkClientsRefused(t, closedCluster)
 	runCommand(t, exitSuccess, "restore", directory)
 	requireSubstring(t, runCommand(t, exitSuccess, initArguments...).stdout, "All shards are serving")
 
-	requireSubstring(t, runCommand(t, exitSuccess, "resolve", "account/1", "--idempotency-key=saved", firstSentAt).stdout, "applied")
+	requireSubstring(t, runCommand(t, exitSuccess, "resolve", "add", "account/1", "100", "--create", "--idempotency-key=saved", firstSentAt).stdout, "applied")
 	for _, closing := range [][]string{{"capture", "--all"}, {"void"}} {
 		closing = append(closing, "account/1", "--idempotency-key=lost hold")
 		runCommand(t, exitFailedPrecondition, closing...)
 		runCommand(t, exitFailedPrecondition, append(closing, lostSentAt)...)
 	}
 	for _, arguments := range lostWrites {
-		requireSubstring(t, runCommand(t, exitFailedPrecondition, "resolve", "account/1", arguments[len(arguments)-1], lostSentAt).stdout, "expired")
+		requireSubstring(t, runCommand(t, exitFailedPrecondition, append([]string{"resolve", arguments[0], lostSentAt}, arguments[1:]...)...).stdout, "expired")
 		runCommand(t, exitSuccess, arguments...)
 	}
 	requireSubstring(t, runCommand(t, exitSuccess, "get", "account/1").stdout, "77")

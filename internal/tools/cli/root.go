@@ -60,8 +60,8 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.PersistentFlags().Bool("json", false, "print JSON")
-	addCommandGroup(root, "Data", newGetCommand(), newPutCommand(), newAddCommand(), newDeleteCommand(), newScanCommand(),
-		newTransferCommand(), newHoldCommand(), newCaptureCommand(), newVoidCommand(), newResolveCommand(), newRequestIDCommand())
+	addCommandGroup(root, "Data",
+		append(newWriteCommands(), newGetCommand(), newScanCommand(), newResolveCommand(), newRequestIDCommand())...)
 	addCommandGroup(root, "Cluster", newDevCommand(), newServerCommand(), newProxyCommand(), newInitCommand(), newCertsCommand(),
 		newStatusCommand(), newSettingsCommand(), newShardCommand(), newNodeCommand(), newRecoverCommand())
 	addCommandGroup(root, "Bulk data", newImportCommand(), newExportCommand(), newBackupCommand(), newRestoreCommand())

@@ -46,7 +46,7 @@ func BuildOperation(request *command.Command) *wqkvv1.StreamOperation {
 			MinBalance: minBalance, MaxBalance: new(request.Add.MaxBalance), Create: request.Add.Create,
 		}}
 	case command.Resolve:
-		operation.Request = &wqkvv1.StreamOperation_Resolve{Resolve: &wqkvv1.ResolveRequest{Key: key, RequestId: id, IdempotencyKey: idempotencyKey}}
+		operation.Request = &wqkvv1.StreamOperation_Resolve{Resolve: buildResolveRequest(request)}
 	case command.Transfer:
 		if request.Transfer.HoldTimeoutMs != 0 {
 			operation.Request = &wqkvv1.StreamOperation_Hold{Hold: &wqkvv1.HoldRequest{
@@ -74,6 +74,19 @@ func BuildOperation(request *command.Command) *wqkvv1.StreamOperation {
 		panic("rpcclient: no method for the command kind " + request.Kind.String())
 	}
 	return operation
+}
+
+// buildResolveRequest takes the result of command.Command.BuildResolve.
+func buildResolveRequest(resolve *command.Command) *wqkvv1.ResolveRequest {
+	if !resolve.HasResolvedWrite() {
+		panic("rpcclient: the Resolve carries no write")
+	}
+	// A write's field has the same name in both messages.
+	operation := BuildOperation(new(resolve.GetResolvedWrite())).ProtoReflect()
+	field := operation.WhichOneof(operation.Descriptor().Oneofs().ByName("request"))
+	request := &wqkvv1.ResolveRequest{}
+	request.ProtoReflect().Set(request.ProtoReflect().Descriptor().Fields().ByName(field.Name()), operation.Get(field))
+	return request
 }
 
 // ConvertResult converts the response to an operation. An error that is no refusal has StatusUnknown.

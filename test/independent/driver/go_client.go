@@ -43,9 +43,35 @@ func convertClientError(err error) record.Response {
 	return record.Response{Code: clientError.Class.Error(), IsFromStore: true, Message: clientError.Message}
 }
 
+// buildWrite returns the request of a write. Of an Update it returns what the error of its call contained.
+func buildWrite(r record.Request) client.Write {
+	id, _ := client.ParseRequestID(r.RequestID) // Zero if the request has none.
+	switch r.Method {
+	case record.Put:
+		return client.PutRequest{Key: r.Key, Balance: &r.Amount, ExpectedVersion: r.ExpectedVersion,
+			Overwrite: r.Overwrite, RequestID: id, IdempotencyKey: r.IdempotencyKey}
+	case record.Delete:
+		return client.DeleteRequest{Key: r.Key, ExpectedVersion: r.ExpectedVersion,
+			Overwrite: r.Overwrite, RequestID: id, IdempotencyKey: r.IdempotencyKey}
+	case record.Add:
+		return client.AddRequest{Key: r.Key, Delta: r.Amount, MaxBalance: getOptional(r.MaxBalance),
+			Create: r.Create, RequestID: id, IdempotencyKey: r.IdempotencyKey}
+	case record.Transfer:
+		return client.TransferRequest{From: r.Key, To: r.To, Amount: r.Amount,
+			HoldTimeout: r.HoldTimeout, RequestID: id, IdempotencyKey: r.IdempotencyKey}
+	case record.Capture:
+		return client.CaptureRequest{From: r.Key, Amount: getOptional(r.Amount), CaptureAll: r.Amount == 0,
+			RequestID: id, IdempotencyKey: r.IdempotencyKey}
+	case record.Void:
+		return client.VoidRequest{From: r.Key, RequestID: id, IdempotencyKey: r.IdempotencyKey}
+	}
+	var update client.UpdateRequest
+	_ = update.UnmarshalText([]byte(r.UpdateText)) // Resolve refuses the zero value.
+	return update
+}
+
 // Send implements Driver.
 func (c GoClient) Send(ctx context.Context, r record.Request) record.Response {
-	id, _ := client.ParseRequestID(r.RequestID) // Zero if the request has none.
 	var result client.WriteResult
 	var err error
 	switch r.Method {
@@ -56,33 +82,28 @@ func (c GoClient) Send(ctx context.Context, r record.Request) record.Response {
 		}
 		return convertEntry(entry)
 	case record.Resolve:
-		resolved, err := c.Resolve(ctx, client.ResolveRequest{Key: r.Key, RequestID: id, IdempotencyKey: r.IdempotencyKey})
+		resolved, err := c.Resolve(ctx, buildWrite(r.GetWrite()))
 		if err != nil {
 			return convertClientError(err)
 		}
 		return record.Response{Outcome: string(resolved.Outcome), Applied: resolved.Outcome == client.OutcomeApplied,
 			Reason: string(resolved.Reason), Version: resolved.Version, Balance: resolved.Balance}
 	case record.Put:
-		result, err = c.Put(ctx, client.PutRequest{Key: r.Key, Balance: &r.Amount, ExpectedVersion: r.ExpectedVersion,
-			Overwrite: r.Overwrite, RequestID: id, IdempotencyKey: r.IdempotencyKey})
+		result, err = c.Put(ctx, buildWrite(r).(client.PutRequest))
 	case record.Delete:
-		result, err = c.Delete(ctx, client.DeleteRequest{Key: r.Key, ExpectedVersion: r.ExpectedVersion,
-			Overwrite: r.Overwrite, RequestID: id, IdempotencyKey: r.IdempotencyKey})
+		result, err = c.Delete(ctx, buildWrite(r).(client.DeleteRequest))
 	case record.Add:
-		result, err = c.Add(ctx, client.AddRequest{Key: r.Key, Delta: r.Amount, MaxBalance: getOptional(r.MaxBalance),
-			Create: r.Create, RequestID: id, IdempotencyKey: r.IdempotencyKey})
+		result, err = c.Add(ctx, buildWrite(r).(client.AddRequest))
 	case record.Transfer:
 		send := c.Transfer
 		if r.HoldTimeout != 0 {
 			send = c.Hold
 		}
-		result, err = send(ctx, client.TransferRequest{From: r.Key, To: r.To, Amount: r.Amount,
-			HoldTimeout: r.HoldTimeout, RequestID: id, IdempotencyKey: r.IdempotencyKey})
+		result, err = send(ctx, buildWrite(r).(client.TransferRequest))
 	case record.Capture:
-		result, err = c.Capture(ctx, client.CaptureRequest{From: r.Key, Amount: getOptional(r.Amount), CaptureAll: r.Amount == 0,
-			RequestID: id, IdempotencyKey: r.IdempotencyKey})
+		result, err = c.Capture(ctx, buildWrite(r).(client.CaptureRequest))
 	case record.Void:
-		result, err = c.Void(ctx, client.VoidRequest{From: r.Key, RequestID: id, IdempotencyKey: r.IdempotencyKey})
+		result, err = c.Void(ctx, buildWrite(r).(client.VoidRequest))
 	}
 	if err != nil {
 		return convertClientError(err)
@@ -117,11 +138,11 @@ func (c GoClient) ScanKeys(ctx context.Context, prefix string, keys []string) (r
 	return responses
 }
 
-// Increment calls Update. After an unknown outcome it also returns the request ID to resolve.
-func (c GoClient) Increment(ctx context.Context, key string) (response record.Response, requestID string) {
+// Increment calls Update. After an unknown outcome it adds to request what a Resolve needs.
+func (c GoClient) Increment(ctx context.Context, request *record.Request) (response record.Response) {
 	var hasInventedBase atomic.Bool
 	defer func() { response.HasInventedBase = hasInventedBase.Load() }()
-	entry, err := c.Update(ctx, key, func(value []byte, found bool) ([]byte, error) {
+	entry, err := c.Update(ctx, request.Key, func(value []byte, found bool) ([]byte, error) {
 		count, err := strconv.ParseInt(string(value), 10, 64) // 0 for a missing key.
 		if found && err != nil {
 			hasInventedBase.Store(true)
@@ -130,10 +151,12 @@ func (c GoClient) Increment(ctx context.Context, key string) (response record.Re
 	})
 	var clientError *client.Error
 	if errors.Is(err, client.ErrUnknown) && errors.As(err, &clientError) {
-		requestID = clientError.RequestID.String()
+		text, _ := clientError.Request.(client.UpdateRequest).MarshalText() // It cannot fail.
+		request.RequestID = clientError.RequestID.String()
+		request.UpdateText = string(text)
 	}
 	if err != nil {
-		return convertClientError(err), requestID
+		return convertClientError(err)
 	}
-	return convertEntry(entry), ""
+	return convertEntry(entry)
 }

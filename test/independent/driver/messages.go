@@ -48,7 +48,10 @@ func buildMessages(r record.Request) (request, response proto.Message) {
 	case record.Void:
 		return &api.VoidRequest{From: r.Key, RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey}, &api.VoidResponse{}
 	case record.Resolve:
-		return &api.ResolveRequest{Key: r.Key, RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey}, &api.ResolveResponse{}
+		write, _ := buildMessages(r.GetWrite())
+		resolve := &api.ResolveRequest{}
+		setMethodField(resolve, write)
+		return resolve, &api.ResolveResponse{}
 	}
 	panic("no message for method " + r.Method)
 }
@@ -56,6 +59,12 @@ func buildMessages(r record.Request) (request, response proto.Message) {
 // getMethodName returns the method that takes request.
 func getMethodName(request proto.Message) string {
 	return strings.TrimSuffix(string(request.ProtoReflect().Descriptor().Name()), "Request")
+}
+
+// setMethodField puts request into the field of parent that has its method's name.
+func setMethodField(parent, request proto.Message) {
+	field := parent.ProtoReflect().Descriptor().Fields().ByName(protoreflect.Name(strings.ToLower(getMethodName(request))))
+	parent.ProtoReflect().Set(field, protoreflect.ValueOfMessage(request.ProtoReflect()))
 }
 
 // convertMessage relies on the responses of all methods using the same field names.

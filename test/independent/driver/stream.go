@@ -2,13 +2,11 @@ package driver
 
 import (
 	"context"
-	"strings"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"bunting.example/independent/record"
@@ -119,9 +117,7 @@ func (s *Stream) Send(ctx context.Context, r record.Request) record.Response {
 	s.mutex.Unlock()
 
 	request, _ := buildMessages(r)
-	message := operation.ProtoReflect()
-	field := message.Descriptor().Fields().ByName(protoreflect.Name(strings.ToLower(getMethodName(request))))
-	message.Set(field, protoreflect.ValueOfMessage(request.ProtoReflect()))
+	setMethodField(operation, request)
 	for queue := s.operations; ; {
 		select {
 		case queue <- operation:

@@ -48,8 +48,29 @@ type Request struct {
 	Overwrite       bool          `json:",omitzero"`
 	Create          bool          `json:",omitzero"`
 	HoldTimeout     time.Duration `json:",omitzero"`
-	RequestID       string        `json:",omitzero"`
-	IdempotencyKey  string        `json:",omitzero"`
+	UpdateText      string        `json:",omitzero"` // The stored request of an Update without an outcome.
+	// ResolvedMethod is that of the write in a Resolve, whose other fields are those of that write.
+	ResolvedMethod Method `json:",omitzero"`
+	RequestID      string `json:",omitzero"`
+	IdempotencyKey string `json:",omitzero"`
+}
+
+// BuildResolve returns the Resolve of the write r, or r if it is one already.
+func (r Request) BuildResolve() Request {
+	if r.Method != Resolve {
+		r.ResolvedMethod = r.Method
+		r.Method = Resolve
+	}
+	return r
+}
+
+// GetWrite returns the write of a Resolve, and otherwise r.
+func (r Request) GetWrite() Request {
+	if r.ResolvedMethod != "" {
+		r.Method = r.ResolvedMethod
+		r.ResolvedMethod = ""
+	}
+	return r
 }
 
 // Response is an answer, or an error if Code is set.

@@ -70,7 +70,6 @@ type KVClient interface {
 	// Add adds delta to a value that contains a decimal int64.
 	Add(context.Context, *connect.Request[v1.AddRequest]) (*connect.Response[v1.AddResponse], error)
 	// Resolve settles a write that has no outcome: it returns the first one, or cancels the write.
-	// For a hold it describes the Hold that opened it, never a Capture or a Void.
 	Resolve(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.ResolveResponse], error)
 	// Transfer moves an amount between two balances, all or nothing and exactly once.
 	Transfer(context.Context, *connect.Request[v1.TransferRequest]) (*connect.Response[v1.TransferResponse], error)
@@ -247,7 +246,6 @@ type KVHandler interface {
 	// Add adds delta to a value that contains a decimal int64.
 	Add(context.Context, *connect.Request[v1.AddRequest]) (*connect.Response[v1.AddResponse], error)
 	// Resolve settles a write that has no outcome: it returns the first one, or cancels the write.
-	// For a hold it describes the Hold that opened it, never a Capture or a Void.
 	Resolve(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.ResolveResponse], error)
 	// Transfer moves an amount between two balances, all or nothing and exactly once.
 	Transfer(context.Context, *connect.Request[v1.TransferRequest]) (*connect.Response[v1.TransferResponse], error)
