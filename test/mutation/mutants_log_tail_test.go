@@ -28,6 +28,16 @@ func init() {
 			testPackage: "daemon/storage", testName: "TestContentOfAnotherSegmentIsDamage",
 		},
 		{
+			name: "misplaced_segment_is_unwritten", file: "daemon/storage/replay.go",
+			original: "stored.computeOriginChecksum(l.segments) != stored.originChecksum", replacement: "false",
+			testPackage: "daemon/storage", testName: "TestContentOfDeletedSegmentIsDamage",
+		},
+		{
+			name: "origin_checksum_ignores_the_name", file: "daemon/storage/sector_format.go",
+			original: "PutUint64(encoded[:], candidate.firstBlock)", replacement: "PutUint64(encoded[:], 0)",
+			testPackage: "daemon/storage", testName: "TestSwapOfRecycledSegmentsIsDamage",
+		},
+		{
 			name: "torn_block_is_complete", file: "daemon/storage/sector_format.go",
 			original: "byteOrder.Uint64(block) != blockChecksum", replacement: "false",
 			testPackage: "daemon/storage", testName: "TestEveryMixOfOldAndNewSectorsIsIncomplete",

@@ -126,8 +126,10 @@ func TestZeroedSegmentIsDamage(t *testing.T) {
 	})
 }
 
+const manifestSlotBytes = 6 * memfs.BlockBytes
+
 func TestManifestSurvivesOneCorruptSlot(t *testing.T) {
-	for offset := 0; offset < 1280; offset += 7 {
+	for offset := 0; offset < 2*manifestSlotBytes; offset += 7 {
 		disk, m := createLog(t, 10)
 		flipBit(disk, manifestPath, offset)
 		m.requireRecovery(disk, false, false, 10)
@@ -139,7 +141,7 @@ func TestOnlyValidManifestSlotIsOverwrittenLast(t *testing.T) {
 		for operationCount, completed := 0, false; !completed; operationCount++ {
 			disk, m := createLog(t, 3)
 			disk.KillProcess()
-			flipBit(disk, manifestPath, int(seed%2)*640)
+			flipBit(disk, manifestPath, int(seed%2)*manifestSlotBytes)
 			disk.CrashAfter(operationCount)
 			completed = m.reopen(makeOptions(disk)) == nil
 			disk.CrashAndCorrupt(seed)

@@ -223,8 +223,9 @@ func (l *segmentedLog) closeSegment() error {
 	return file.Close()
 }
 
-// saveManifest applies update and records how far the log is durable. The caller holds manifestMutex.
-func (l *segmentedLog) saveManifest(update func(*manifest)) error {
+// saveManifest applies update and records how far the log is durable. added are the segments that update
+// lists and l.segments lacks. The caller holds manifestMutex.
+func (l *segmentedLog) saveManifest(update func(*manifest), added ...segment) error {
 	// The update would hide an overwrite.
 	if l.hasForeignManifestChange() {
 		if err := cmp.Or(l.checkWritable(), l.checkManifestContent()); err != nil {
@@ -235,6 +236,9 @@ func (l *segmentedLog) saveManifest(update func(*manifest)) error {
 	updated := l.manifest.current
 	updated.durableSequence = next.sequence
 	update(&updated)
+	l.stateMutex.Lock()
+	updated.originChecksum = updated.computeOriginChecksum(l.segments) + updated.computeOriginChecksum(added)
+	l.stateMutex.Unlock()
 	return l.manifest.save(updated)
 }
 

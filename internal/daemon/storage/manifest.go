@@ -19,7 +19,7 @@ import (
 const (
 	maxNameBytes = 255
 	// minSlotBytes fits the fixed fields and two names of maxNameBytes.
-	minSlotBytes = 640
+	minSlotBytes = 648
 )
 
 // logPosition is the start of a batch.
@@ -52,6 +52,8 @@ type manifest struct {
 	// hasSectorChecksums selects the format of new segments, and is never cleared. Unless the log
 	// is damaged, every batch in a legacy segment then precedes durableSequence.
 	hasSectorChecksums bool
+	// originChecksum is computeOriginChecksum of the listed segments. It is 0 while all are legacy.
+	originChecksum uint64
 }
 
 func (m *manifest) listIntegerFields() []*uint64 {
@@ -75,6 +77,7 @@ func (m *manifest) encodeSlot(slot []byte) {
 	body = append(codec.AppendUint64(body, m.binding.ClusterID), byte(m.binding.ProtocolVersion))
 	body = codec.AppendBool(codec.AppendUint64(body, m.bootID), m.isFilled)
 	body = codec.AppendBool(codec.AppendBool(body, m.isFirstSegmentFaulty), m.hasSectorChecksums)
+	body = codec.AppendUint64(body, m.originChecksum)
 	clear(slot[len(body):])
 	putChecksum(slot[fileHeaderBytes:])
 }
@@ -97,6 +100,7 @@ func decodeManifestSlot(slot []byte) (m manifest, err error) {
 	m.binding = Binding{reader.Uint64(), protocol.Version(reader.Byte())}
 	m.bootID, m.isFilled, m.isFirstSegmentFaulty = reader.Uint64(), reader.Bool(), reader.Bool()
 	m.hasSectorChecksums = reader.Bool()
+	m.originChecksum = reader.Uint64()
 	if reader.Err() != nil {
 		return m, ErrCorrupt
 	}

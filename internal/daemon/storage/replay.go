@@ -46,7 +46,8 @@ func (l *segmentedLog) Replay(visit func(sequence uint64, batch []byte) error) (
 	isIncomplete := lacksOwnFlush || updated.copied && stored.isFilled && len(decoder.zeroBlocks) > 0
 	// After the switch, the legacy segments end with the log, so a further block of that format is from an older file.
 	hasCorruptTail := len(decoder.corruptBlocks) > 0 || stored.hasSectorChecksums && l.hasLegacySegmentFrom(next.block)
-	updated.damaged = stored.damaged && flagsPending || isIncomplete || hasCorruptTail ||
+	hasMisplacedSegment := stored.computeOriginChecksum(l.segments) != stored.originChecksum
+	updated.damaged = stored.damaged && flagsPending || isIncomplete || hasCorruptTail || hasMisplacedSegment ||
 		decoder.foundLoss || next.sequence < stored.durableSequence || l.endBlock != stored.endBlock
 	updated.isFilled = len(decoder.zeroBlocks) == 0
 	isVerified = isVerified && !updated.damaged
@@ -59,6 +60,7 @@ func (l *segmentedLog) Replay(visit func(sequence uint64, batch []byte) error) (
 		l.segments[0].isFaulty = stored.isFirstSegmentFaulty || hasUnreadBlocks
 	}
 	updated.endBlock, updated.identity = l.endBlock, l.manifest.actualIdentity
+	updated.originChecksum = updated.computeOriginChecksum(l.segments)
 	updated.epoch = max(stored.epoch, uint64(decoder.highestEpoch)) + 1
 	updated.epochSequence, updated.durableSequence = next.sequence, next.sequence
 	updated.bootID = l.bootID

@@ -55,6 +55,22 @@ func (l *segmentedLog) decodeSegmentHeader(header []byte, firstBlock uint64) (bl
 	return format, nil
 }
 
+// computeOriginChecksum binds the name of each of segments that m lists to its origin. Recycling keeps a file's sectors
+// valid under any later name, so without this a file in the position of another would pass for an unwritten segment.
+func (m *manifest) computeOriginChecksum(segments []segment) (checksum uint64) {
+	for _, candidate := range segments {
+		format, ok := candidate.format.(sectorFormat)
+		if !ok || candidate.firstBlock < m.firstBlock || candidate.firstBlock >= m.endBlock {
+			continue
+		}
+		var encoded [16]byte
+		byteOrder.PutUint64(encoded[:], candidate.firstBlock)
+		byteOrder.PutUint64(encoded[8:], format.originBlock)
+		checksum += xxh3.Hash(encoded[:])
+	}
+	return checksum
+}
+
 func (f sectorFormat) encodeSegmentHeader(block []byte) {
 	clear(block)
 	putFileHeader(block, segmentMagic, sectorFormatVersion)

@@ -107,7 +107,7 @@ func (l *segmentedLog) createSegment(added segment) error {
 // publishSegments hands durable segment files to Append. The caller holds manifestMutex.
 func (l *segmentedLog) publishSegments(added []segment) error {
 	endBlock := added[len(added)-1].endBlock
-	if err := l.saveManifest(func(m *manifest) { m.endBlock = endBlock }); err != nil {
+	if err := l.saveManifest(func(m *manifest) { m.endBlock = endBlock }, added...); err != nil {
 		return err
 	}
 	l.stateMutex.Lock()

@@ -81,8 +81,22 @@ func TestContentOfAnotherSegmentIsDamage(t *testing.T) {
 				disk.EditFile(paths[1], func(data []byte) []byte { return append(data[:firstOffset], source[firstOffset:]...) })
 				m.requireRecovery(disk, true, false, 32+max(0, firstOffset/memfs.BlockBytes-1))
 				m.requireIntactLog(disk)
+				requireUniqueOrigins(t, disk)
 			})
 		}
+	}
+}
+
+// requireUniqueOrigins fails if two segments have the same header, since each would then accept the sectors of the other.
+func requireUniqueOrigins(t *testing.T, disk *memfs.FS) {
+	t.Helper()
+	pathsByHeader := map[string]string{}
+	for _, path := range listPaths(disk, "log-") {
+		header := string(readFile(disk, path)[:memfs.BlockBytes])
+		if other, ok := pathsByHeader[header]; ok {
+			t.Fatalf("%s and %s have the same header", other, path)
+		}
+		pathsByHeader[header] = path
 	}
 }
 
@@ -224,4 +238,40 @@ func TestCorruptSectorBeforeTheStartOfTheLogIsNoLaterDamage(t *testing.T) {
 	m.requireAppends(6, blockPayloadBytes)
 	requireNoError(t, m.truncate(15))
 	m.requireRecovery(disk, false, false, 15)
+}
+
+// createLogEndingInRecycledSegment returns a log of 51 batches. The manifest records none of the last three, which are in the second
+// file. The origins of that file and of the later ones precede the log, so only the manifest shows which file has which name.
+func createLogEndingInRecycledSegment(t *testing.T) (*memfs.FS, *model) {
+	disk, m := createLog(t, 48)
+	requireNoError(t, m.truncate(41))
+	m.requireAppends(3, blockPayloadBytes)
+	return disk, m
+}
+
+func writeFile(disk *memfs.FS, path string, content []byte) {
+	disk.EditFile(path, func([]byte) []byte { return content })
+}
+
+func TestSwapOfRecycledSegmentsIsDamage(t *testing.T) {
+	disk, m := createLogEndingInRecycledSegment(t)
+	paths := listPaths(disk, "log-")
+	written, spare := readFile(disk, paths[1]), readFile(disk, paths[2])
+	writeFile(disk, paths[1], spare)
+	writeFile(disk, paths[2], written)
+	m.requireRecovery(disk, true, false, 48)
+}
+
+func TestContentOfDeletedSegmentIsDamage(t *testing.T) {
+	disk, m := createLog(t, 48)
+	requireNoError(t, m.truncate(41))
+	paths := listPaths(disk, "log-")
+	deleted := readFile(disk, paths[len(paths)-1])
+	requireNoError(t, m.store.ReleaseSpareSegments())
+	if slices.Contains(disk.ListPaths(), paths[len(paths)-1]) {
+		t.Fatalf("%s was not released", paths[len(paths)-1])
+	}
+	m.requireAppends(3, blockPayloadBytes)
+	writeFile(disk, paths[1], deleted)
+	m.requireRecovery(disk, true, false, 48)
 }
