@@ -11,6 +11,9 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
+// creationIndex is the log position of a replica that init has just created.
+const creationIndex = 1
+
 // unstartedShard is a shard in which no replica that answered has committed an entry.
 type unstartedShard struct {
 	id quorum.ShardID
@@ -25,8 +28,7 @@ func (s *server) listUnstartedShards(ctx context.Context, clusterMap *placement.
 		hasAnswered[report.Node.ID] = report.Error == nil
 		for _, replica := range report.Status.GetShards() {
 			replicaNodes[replica.Shard] = append(replicaNodes[replica.Shard], report.Node.ID)
-			// The creation is index 1.
-			hasStarted[replica.Shard] = hasStarted[replica.Shard] || replica.CommitIndex > 1
+			hasStarted[replica.Shard] = hasStarted[replica.Shard] || replica.CommitIndex > creationIndex
 		}
 	}
 	for shard, intended := range clusterMap.Shards {

@@ -133,22 +133,45 @@ func (s *server) callAdmitNode(ctx context.Context, clusterMap *placement.Map, t
 
 // admitRestartedMembers admits those of a repeated init's empty targets that are not the processes in clusterMap.
 // They restarted before they had saved the map, or have lost their volumes since. A script may repeat init at every
-// deployment, so it admits them only while no replica has a key.
-func (s *server) admitRestartedMembers(ctx context.Context, clusterMap *placement.Map, targets []placement.Node) error {
+// deployment, so it admits them only if the initialized members show that the cluster has no key.
+func (s *server) admitRestartedMembers(ctx context.Context, clusterMap *placement.Map, targets, initialized []placement.Node) error {
 	restarted := slices.DeleteFunc(slices.Clone(targets), func(target placement.Node) bool {
 		return target.InitBootID == clusterMap.FindNodeByName(target.Name).InitBootID
 	})
 	if len(restarted) == 0 {
 		return nil
 	}
-	hasKeys := func(replica *wqkvv1.ShardStatus) bool {
-		return replica.Shard != uint32(quorum.SystemShard) && replica.KeyCount > 0
-	}
-	for _, report := range s.gatherReports(ctx, clusterMap, listCurrentNodes(clusterMap), statusQuery{}) {
-		if slices.ContainsFunc(report.Status.GetShards(), hasKeys) {
-			return newError(connect.CodeFailedPrecondition, "cluster %q is already initialized and stores keys, and %s",
-				clusterMap.ClusterName, describeAdmission(&wqkvv1.NodeInfo{Name: restarted[0].Name}, restarted[0].Address))
+	// This node may be one of the empty ones, which cannot forward a request.
+	statuses, callErrors := callEach(ctx, initialized, actionTimeout, func(ctx context.Context, member placement.Node) (*wqkvv1.NodeStatus, error) {
+		response, err := s.buildClient(identity.NewTarget(clusterMap, &member)).GetNodeStatus(ctx, connect.NewRequest(&wqkvv1.GetNodeStatusRequest{}))
+		if err != nil {
+			return nil, annotateError(err, "node "+member.Name)
 		}
+		return response.Msg, nil
+	})
+	if err := joinErrors(callErrors); err != nil {
+		return annotateError(err, "init is incomplete and can be repeated")
+	}
+	if mayStoreKeys(statuses) {
+		return newError(connect.CodeFailedPrecondition, "cluster %q is already initialized and may store keys, and %s",
+			clusterMap.ClusterName, describeAdmission(&wqkvv1.NodeInfo{Name: restarted[0].Name}, restarted[0].Address))
 	}
 	return s.callAdmitNode(ctx, clusterMap, restarted)
+}
+
+// mayStoreKeys is also true if a data shard has entries and no working leader. A replica that has restarted
+// applies its last entries only once a leader commits them, so its key count proves nothing until then.
+func mayStoreKeys(statuses []*wqkvv1.NodeStatus) bool {
+	var replicas []*wqkvv1.ShardStatus
+	for _, status := range statuses {
+		replicas = append(replicas, status.GetShards()...)
+	}
+	hasLeader := map[uint32]bool{}
+	for _, replica := range replicas {
+		hasLeader[replica.Shard] = hasLeader[replica.Shard] || clusterstatus.LeadsQuorum(replica)
+	}
+	return slices.ContainsFunc(replicas, func(replica *wqkvv1.ShardStatus) bool {
+		hasEntries := replica.LastIndex > creationIndex
+		return replica.Shard != uint32(quorum.SystemShard) && (replica.KeyCount > 0 || hasEntries && !hasLeader[replica.Shard])
+	})
 }

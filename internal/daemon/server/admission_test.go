@@ -279,3 +279,43 @@ func holdAddress(t *testing.T, address string) {
 	holder.Start()
 	t.Cleanup(holder.Close)
 }
+
+// A script repeats init while a majority runs on empty mount points. The other replicas have restarted, so they have
+// applied nothing and count no key. An empty coordinator has no map with which to ask them.
+func TestRepeatedInitLeavesOriginalDirectoriesIntact(t *testing.T) {
+	t.Parallel()
+	nodes := initCluster(t, startNodes(t, 5))
+	expected := putKeys(t, nodes[0], 1)
+	for _, node := range nodes {
+		node.stop()
+	}
+	running := make([]*testNode, len(nodes))
+	for index, node := range nodes {
+		config := node.config
+		if index < 3 {
+			config = stopForEmptyDirectory(t, node)
+		}
+		running[index] = startNode(t, config, nil)
+	}
+	for _, coordinator := range []*testNode{running[0], running[4]} {
+		expectCallError(t, coordinator.admin.Init, buildInitRequest(running), connect.CodeFailedPrecondition, "wqkv node add "+running[0].address)
+	}
+	for index, substitute := range running[:3] {
+		substitute.stop()
+		running[index] = startNode(t, nodes[index].config, nil)
+	}
+	waitForMember(t, running[0])
+	requireKeys(t, running[0], expected)
+}
+
+func TestRepeatedInitThroughEmptyNodeAdmitsItOnlyWithoutKeys(t *testing.T) {
+	t.Parallel()
+	nodes := initCluster(t, startNodes(t, 5))
+	nodes[0] = startNode(t, stopForEmptyDirectory(t, nodes[0]), nil)
+	waitForStatus(t, nodes[1], "all shards serve", (*wqkvv1.ClusterStatus).GetAllShardsServing)
+	waitForMember(t, initCluster(t, nodes)[0])
+
+	putKeys(t, nodes[1], 1)
+	nodes[0] = startNode(t, stopForEmptyDirectory(t, nodes[0]), nil)
+	expectCallError(t, nodes[0].admin.Init, buildInitRequest(nodes), connect.CodeFailedPrecondition, "wqkv node add "+nodes[0].address)
+}
