@@ -10,6 +10,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
 type reportedReplica struct {
@@ -68,8 +69,17 @@ func chooseReplica(replicas []reportedReplica) (choice salvageChoice) {
 
 // overlapsWriteQuorums uses the read threshold, which also covers the table before a direct change.
 func (r reportedReplica) overlapsWriteQuorums(isPresent map[string]bool) bool {
-	return countAbsentVotes(r.Members, nil)-countAbsentVotes(r.Members, isPresent) >= r.ReadThreshold &&
+	return countAbsentVotes(r.Members, nil)-countAbsentVotes(r.Members, isPresent) >= r.getEffectiveReadThreshold() &&
 		(len(r.PreviousMembers) == 0 || countAbsentVotes(r.PreviousMembers, isPresent) < r.PreviousWriteThreshold)
+}
+
+// getEffectiveReadThreshold exceeds the votes of a minority, which may consist of replaced processes.
+func (r reportedReplica) getEffectiveReadThreshold() uint32 {
+	table := quorum.Table{ReadThreshold: int(r.ReadThreshold), WriteThreshold: int(r.WriteThreshold)}
+	for _, member := range r.Members {
+		table.Members = append(table.Members, quorum.Member{Votes: int(member.Votes)})
+	}
+	return uint32(table.GetEffectiveReadThreshold())
 }
 
 func countAbsentVotes(members []*wqkvv1.Member, isPresent map[string]bool) (votes uint32) {

@@ -57,3 +57,17 @@ func TestSalvageChoosesReplicaWithEveryAcknowledgedWrite(t *testing.T) {
 		}
 	}
 }
+
+// Two replaced processes that resume may have the table that protocol version 4 chose beside a slow member.
+func TestSalvageOfMinorityWithStoredReadThresholdIsIncomplete(t *testing.T) {
+	members := []*wqkvv1.Member{{Node: "n1", Votes: 1}, {Node: "n2", Votes: 1}, {Node: "n3", Votes: 1}, {Node: "n4", Votes: 1}, {Node: "n5"}}
+	var replicas []reportedReplica
+	for index, member := range members[:3] {
+		replicas = append(replicas, reportedReplica{&wqkvv1.ShardStatus{
+			Members: members, ReadThreshold: 2, WriteThreshold: 3, Term: 2, LastTerm: 2, LastIndex: 9, AppliedIndex: 9,
+		}, &placement.Node{Name: member.Node}})
+		if actual, expected := chooseReplica(replicas).isComplete, index == 2; actual != expected {
+			t.Errorf("with %d replicas, isComplete is %t, expected %t", len(replicas), actual, expected)
+		}
+	}
+}
