@@ -37,3 +37,21 @@ A single rolled-back node also reports `disk_damaged` until it has recovered. Be
 Zeros in the original directories of a majority, after a reboot, pass for the same reason. Both need a crash and then disks or copies that lose flushed data.
 
 **Overturned in version 5.** That limit holds only if a torn write can leave arbitrary bytes. [Sector checksums](log-sector-checksums.md) remove it, and the rule for zero blocks now applies only to segments of version 1.
+
+## Independent check of the remainder
+
+A model-run reading checked the claim that disks which return exactly their earlier contents cannot be told from a power loss.
+
+**The proof holds.** Take a write that only its W votes have stored, and a reboot of those machines before any other node has witnessed the flush. If their disks return to the moment before it, every byte and message is that of a power loss at that moment.
+It extends to a single sector of the last batch: that is a tear which the format must accept. It does not extend to a sector of an earlier batch, since a complete later batch proves the loss.
+
+**The stated assumption differed from it in both directions.**
+
+| Difference | Resolution |
+|---|---|
+| It covered the earlier content of any flushed sector | It now names the last flush. If that is intact, every earlier loss is reported |
+| It did not cover a recycled segment under the name of another, which passed unreported | [Fixed](log-sector-checksums.md#wrong-guesses) |
+| It says a minority, and the proof W votes | Kept: a minority is the bound of guarantee 7, and never has W votes by default |
+
+On real processes, five nodes were killed 0 to 1.5 s after the first had bound its directory to version 5, and lost their flush markers. With no or two corrupt tails, in either format, every acknowledged write returned without an operator.
+With five, reads were `unavailable`, and `clear-lost-state` refused without `--accept-damage`.

@@ -46,3 +46,19 @@ Three more cases were found on paper. Each has a schedule and a mutant.
 **Cost.** Trust no longer survives a restart of the process, and a node that missed the command needs a repeat of it. After `clear-lost-state` beside a dead voter, a shard needs `trust-disks` too.
 
 **Remainder.** A false statement still loses writes: see [the proof](k128-trusted-disk-returns.md#an-identical-clone). It is a stated assumption of guarantee 7.
+
+## Independent check of the remainder
+
+A model-run reading checked rule D and the claim that no design survives a false statement. It found no loss under a true one.
+
+**The proof holds** for `--rebooted`, and for `--fenced` by the same two histories. For an old disk it is [that of a reboot beside dead voters](k16-reboot-beside-dead-voters.md): the nodes that answer are equal in both.
+
+**The stated assumption is slightly wider than the proof.**
+
+| Part | Verdict |
+|---|---|
+| "No node can tell a true word from a false one" | Too strong, and reworded. A replica that has heard of a committed entry which no trusted member has can tell, and the command overrules it on purpose: that is how an operator accepts the loss |
+| Every node that answers, and not only the members of the later quorum | As wide as needed: the operator cannot choose that quorum |
+| No node is moved or replaced while the command runs | Not covered by the proof. Each coordinator exempts the incarnations that its log has when its own grant arrives. A first round that fixed log positions could remove the clause; it was not built |
+
+The last clause lasts until the grants have arrived. A node that pauses between its status reply and its grant is reported as unconfirmed, and can still take the grant when it resumes. That was found by reading, and not reproduced.

@@ -104,3 +104,17 @@ If all running wall clocks, or most of all, also go back, a capture can be late,
 2. All are off for 40 s and boot with clocks 30 s slow. The same hold must not be.
 
 The disks, the boot IDs, the kernel's clocks, the wall clocks and all messages are the same in both. Refusing in both would end every hold at every power loss.
+
+## Independent check of the proof
+
+A model-run reading checked that proof, and its extension to one right clock.
+
+| Case after unmeasured time | Verdict |
+|---|---|
+| All clocks that answer are slow | Holds. The history that must capture has no fault at all, so no design is both safe and usable |
+| Exactly one is right | The two histories are equal, but this is a choice and no impossibility: refusing is safe in both. It would let one fast clock block every such `Capture`, and a faulty minority must not stop progress |
+| The clocks are slower than the outage was long | Not covered: they are then behind a time that the log has. Only a tolerance for clocks that were fast earlier lets that pass |
+| A replica that answers kept running, or restarted without a reboot | Not covered: a monotonic clock spans the outage, so the time must count |
+| The caller sends a right time | Not covered: that message differs between the histories |
+
+So the assumption may cover only time that no answering replica has measured, beside fewer than two right clocks and no right caller. The time from a backup to its restore is such time too.

@@ -21,7 +21,7 @@ A commit record that is written concurrently with its batch leaves the last batc
 | Question | Decision | Rejected |
 |---|---|---|
 | What position does a checksum cover? | The sector's index in its file, plus the file's first block number at creation. Recycling stays a rename | The block number: every recycling would rewrite 8 MiB. The index alone: an unwritten sector of another segment would pass |
-| A whole segment replaced by another? | Origins are unique, and never exceed the file's name | |
+| A whole segment replaced by another? | The manifest has a checksum of the pairs of name and origin. Origins are also unique, and never exceed the file's name | Those two rules alone: see the wrong guesses |
 | Which invalid sectors count? | All after the start of the log, in spare segments too. The scrub rewrites those after the end, so that they do not wait for a restart | Only those of the first incomplete block. That is enough for pure corruption, but ignores the evidence if that one block has also reverted |
 | When does a log switch? | Before the first batch under a saved map of version 5 | At the manifest's binding to version 5: a canceled raise undoes that, and the node must then go back to the previous release |
 | How? | One manifest update ends the old segments at the end of the log | Waiting for the next segment: up to 32 spare ones are prepared, so the fix would start up to 256 MiB later. Converting in place: not atomic |
@@ -45,9 +45,11 @@ A block holds 0.8% less. A scrub pass also reads the spare segments, which adds 
 ## Wrong guesses
 
 - CRC-32C was expected to be faster on 508 bytes. In three alternating runs, 8,000 bytes took 2.3, 1.8 and 1.4 µs, against 1.3, 1.2 and 1.7 µs with XXH3, which also keeps 64 bits for the block.
-- The last file of version 1 is longer than its segment. If the first segment of version 2 is missing, the rest of that file can stand in for it, with blocks that look unwritten. So after the switch, a block of version 1 after the end of the log is damage.
+- The last file of version 1 is longer than its segment. If the first segment of version 2 is missing, the rest of that file can stand in for it, with blocks that look unwritten. A rule of its own reported that, until the checksum of the origins covered it.
 - The blocks before the start of the log seemed not to matter, since a start does not read them. One of the first 20,000 seeds corrupted such a block. Recycling moved it after the end of the log, and a later start reported damage on a recovered disk.
   A start now excludes a partly read segment from recycling, which costs one new segment. A sector that decays there while the node runs is still recycled, and counts as damage until the scrub's next pass rewrites it.
+- Unique origins that never exceed the name seemed to identify a file. But every recycled file has an origin below every name. An independent model-run test swapped two, and put a deleted one in the position of the last:
+  each lost 3 of 51 flushed batches without a report. The tags of the blocks could reveal the swap, but not the deleted file. The manifest's checksum reveals both, and needs no further flush, since every change of the list updates the manifest.
 - The test of a segment with another's content passed without the checks that it was written for. Its setup had extended the log, which records the end in the manifest. Two surviving mutants showed that.
 
 ## Remainder

@@ -22,6 +22,8 @@ Three details were not obvious.
 - **Rule C keeps the stored R.** It lets a write proceed only if the doubtful members are no read quorum. With the raised R it would proceed beside a set that an older process still reads from. That is a mutant.
 - **Lowered `min_write_copies`.** The planner applies the rule there too, so `2211111` has W = 5 and R = 6, and it skips tables whose voters are a minority. Such a minority can still commit by itself, which is what the setting trades.
 
+An independent model-run reading found one more reader of the stored R: `backup --salvage` took two replicas for proof that it had every write. It now uses the raised threshold too.
+
 ## Cost
 
 | Replicas, slow members | Replies per read before | After | With no slow member |

@@ -32,7 +32,10 @@ So a small server holds the port until the admission, and the node opens afterwa
 
 **`rejoin-cluster-id` admits a copy only at its registered address.** A copy usually comes with a copied configuration, so a setting that admitted it anywhere would have kept K164. An empty node never could join elsewhere.
 
-**A repeated `init`** must finish after a node's restart, so it admits empty members. A deployment script that runs `init` each time would then bring K189 back, so it refuses once any replica has a key.
+**A repeated `init`** must finish after a node's restart, so it admits empty members. A deployment script that runs `init` each time would then bring K189 back, so it refuses if the cluster may have a key.
+The first check counted the keys in the nodes' reports, and an independent model-run test passed it in two ways, each of which left intact disks marked as rolled back and their shards stopped.
+An empty coordinator has no map, so all its requests failed, and errors counted as no keys. And a restarted replica has not applied its last entries until a leader commits them.
+It now asks the initialized nodes directly, fails if one does not answer, and takes a shard with entries and no leader for one with keys.
 
 **The command admits directly** if no endpoint serves a map, as when all nodes are copies, and below protocol version 5, where the node that is asked may be of `ef65440` and admit nobody.
 

@@ -4,7 +4,7 @@ func init() {
 	mutants = append(mutants, []mutant{
 		{
 			name: "corrupt_tail_is_torn", file: "daemon/storage/replay.go",
-			original: "len(decoder.corruptBlocks) > 0 || ", replacement: "",
+			original: "len(decoder.corruptBlocks) > 0", replacement: "false",
 			testPackage: "core/engine", testName: "TestCorruptLogTailsOfAllCopiesGiveNoStaleRead",
 		},
 		{
@@ -59,7 +59,7 @@ func init() {
 		},
 		{
 			name: "legacy_blocks_after_the_switch_are_unwritten", file: "daemon/storage/replay.go",
-			original: " || stored.hasSectorChecksums && l.hasLegacySegmentFrom(next.block)", replacement: "",
+			original: " || hasMisplacedSegment", replacement: " || hasMisplacedSegment && !l.hasLegacySegmentFrom(next.block)",
 			testPackage: "daemon/storage", testName: "TestLossOfFirstSegmentAfterTheSwitchIsDamage",
 		},
 		{

@@ -44,8 +44,8 @@ func (l *segmentedLog) Replay(visit func(sequence uint64, batch []byte) error) (
 	// The marker of another boot may count the flushes of a discarded copy. A legacy zero block counts
 	// only in a copy, which needs its peers or an operator anyway: a torn write may leave one too.
 	isIncomplete := lacksOwnFlush || updated.copied && stored.isFilled && len(decoder.zeroBlocks) > 0
-	// After the switch, the legacy segments end with the log, so a further block of that format is from an older file.
-	hasCorruptTail := len(decoder.corruptBlocks) > 0 || stored.hasSectorChecksums && l.hasLegacySegmentFrom(next.block)
+	hasCorruptTail := len(decoder.corruptBlocks) > 0
+	// This includes a missing first segment after the switch, whose blocks the longer legacy file before it would supply.
 	hasMisplacedSegment := stored.computeOriginChecksum(l.segments) != stored.originChecksum
 	updated.damaged = stored.damaged && flagsPending || isIncomplete || hasCorruptTail || hasMisplacedSegment ||
 		decoder.foundLoss || next.sequence < stored.durableSequence || l.endBlock != stored.endBlock
