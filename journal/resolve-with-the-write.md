@@ -33,6 +33,7 @@ The mark covers every `Capture` of the hold, as a cancellation of any identity c
 Once the hold is closed, a canceled closing gets the usual reason, such as `hold_expired`; `amount_exceeds_hold` has always changed in the same way. It is never `applied`.
 
 The two bits are in the byte that has the reason of a debit's outcome, which was always 0. So checkpoints, state copies and every kind of backup record have them, without another format.
+An earlier release ignores them, so a backup in the old format keeps a canceled closing only if it is restored into this release.
 
 ## Update
 
