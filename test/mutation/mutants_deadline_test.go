@@ -82,5 +82,15 @@ func init() {
 			original: "if len(c.gaps) == 0 {", replacement: "if true {",
 			testPackage: "core/payment", testName: "TestEntriesBeforeVersion5ReplayAsReleased",
 		},
+		{
+			name: "old_backup_has_first_sent_at", file: "core/payment/hold_records.go",
+			original: "if options.OmitsExpiresAt {", replacement: "if false {",
+			testPackage: "core/payment", testName: "TestHoldRecordOfFormat4HasNoNewField",
+		},
+		{
+			name: "earlier_restore_stays_undated", file: "core/shard/write.go",
+			original: "s.dateEarlierRestore()", replacement: "",
+			testPackage: "core/engine", testName: "TestShardRestoredWithoutHorizonsCancelsNoLostWrite",
+		},
 	}...)
 }

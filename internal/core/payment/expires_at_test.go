@@ -1,6 +1,7 @@
 package payment_test
 
 import (
+	"slices"
 	"testing"
 
 	"bunting.example/wqkv/internal/core/command"
@@ -163,5 +164,29 @@ func TestHoldThatWasDueAtBackupIsNeverCapturable(t *testing.T) {
 	restored.raiseVersion(command.WallTime{UnixMs: slowUnixMs})
 	if result := restored.checkCapture(buildWallTime(slowUnixMs)); result.Status != command.StatusUnavailable {
 		t.Fatalf("the Capture gets %+v, expected unavailable", result)
+	}
+}
+
+// Commit ef65440 would take a first_sent_at for the timestamp of a request ID.
+func TestHoldRecordOfFormat4HasNoNewField(t *testing.T) {
+	encodeHold := func(firstSentMs, expiresAtMs int64) (encoded []byte) {
+		c := kvtest.NewCluster(t, 1, map[string]int64{"a": 1, "b": 0})
+		hold := kvtest.WithKey("order", kvtest.BuildTransfer("a", "b", 1, holdTimeoutMs))
+		hold.FirstSentMs = firstSentMs
+		hold.Transfer.ClockMs = 1
+		hold.Transfer.ExpiresAtMs = expiresAtMs
+		c.ExpectOutcome(hold, "applied")
+		view := c.Shards[0].OpenView()
+		defer view.Release()
+		for record := range view.IterateRecordsWith(payment.RecordOptions{MinClockMs: 1, OmitsExpiresAt: true, Now: buildWallTime(openedAtMs)}) {
+			if record.Amount != 0 {
+				encoded = slices.Clone(record.Encoded)
+			}
+		}
+		return encoded
+	}
+	actual := encodeHold(openedAtMs, openedAtMs+holdTimeoutMs)
+	if expected := encodeHold(0, 0); len(actual) == 0 || !slices.Equal(actual, expected) {
+		t.Fatalf("the record is %x, expected %x", actual, expected)
 	}
 }
