@@ -15,7 +15,8 @@ const MaxIdempotencyKeyBytes = command.MaxIdempotencyKeyBytes
 // Every write can take an IdempotencyKey in its place: any string, such as a payment
 // provider's, that is unique among the writes to one key. The cluster remembers a
 // request ID for request_retention (10 minutes), and an idempotency key for
-// idempotency_retention (24 hours). After that it refuses the former, and treats the latter as new.
+// idempotency_retention (24 hours). After that it refuses a repeat, except that of
+// an idempotency key without FirstSentAt, which it treats as new.
 type RequestID [16]byte
 
 // NewRequestID returns a fresh UUIDv7. Store it before the write to make the write
@@ -58,7 +59,7 @@ type preparedWrite struct {
 
 func (w *preparedWrite) setIdentity(id RequestID, idempotencyKey string, firstSentAt time.Time) {
 	if !firstSentAt.IsZero() {
-		w.FirstSentMs = firstSentAt.UnixMilli()
+		w.SetFirstSend(firstSentAt)
 	}
 	switch hasID := id != (RequestID{}); {
 	case hasID && idempotencyKey != "":

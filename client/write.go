@@ -23,8 +23,9 @@ type PutRequest struct {
 	// RequestID is generated if it is zero and IdempotencyKey is empty.
 	RequestID      RequestID
 	IdempotencyKey string
-	// FirstSentAt goes with IdempotencyKey. It is the time of the first send, which a repeat and a Resolve keep. If it is
-	// zero, a write without a record is OutcomeExpired once the key's shard has forgotten any idempotency key.
+	// FirstSentAt goes with IdempotencyKey. It is the time of the first send, which a repeat and a Resolve keep: store it,
+	// and never pass the time of a retry. If it is zero, a repeat after idempotency_retention applies again, and a write
+	// without a record is OutcomeExpired once the key's shard has forgotten any idempotency key.
 	FirstSentAt time.Time
 }
 

@@ -298,7 +298,7 @@ type PutRequest struct {
 	//
 	// Deprecated: Marked as deprecated in wqkv/v1/kv.proto.
 	CompiledValue []byte `protobuf:"bytes,2,opt,name=compiled_value,json=compiledValue,proto3,oneof" json:"compiled_value,omitempty"`
-	// A UUIDv7. A repeat returns the first outcome.
+	// A UUIDv7, or a UUIDv8 with that layout. A repeat returns the first outcome.
 	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Apply only if the key has this version. 0: only if the key does not exist.
 	ExpectedVersion *uint64 `protobuf:"varint,4,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"`
@@ -311,6 +311,7 @@ type PutRequest struct {
 	// The same as value, but any bytes are accepted.
 	BinaryValue []byte `protobuf:"bytes,8,opt,name=binary_value,json=binaryValue,proto3,oneof" json:"binary_value,omitempty"`
 	// With idempotency_key: the time of the first send, which every resend repeats.
+	// Without it, a resend after idempotency_retention applies again.
 	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -492,7 +493,7 @@ func (x *PutResponse) GetReason() string {
 type DeleteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// A UUIDv7. A repeat returns the first outcome.
+	// A UUIDv7, or a UUIDv8 with that layout. A repeat returns the first outcome.
 	RequestId string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Apply only if the key has this version.
 	ExpectedVersion *uint64 `protobuf:"varint,3,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"`
@@ -501,6 +502,7 @@ type DeleteRequest struct {
 	// 1 to 255 bytes, scoped to key, in place of request_id. It is kept for idempotency_retention.
 	IdempotencyKey string `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// With idempotency_key: the time of the first send, which every resend repeats.
+	// Without it, a resend after idempotency_retention applies again.
 	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -645,7 +647,7 @@ type AddRequest struct {
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// Required.
 	Delta *int64 `protobuf:"varint,2,opt,name=delta,proto3,oneof" json:"delta,omitempty"`
-	// A UUIDv7. A repeat returns the first outcome.
+	// A UUIDv7, or a UUIDv8 with that layout. A repeat returns the first outcome.
 	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The lowest allowed result. Default: 0 for a negative delta, and otherwise none.
 	MinBalance *int64 `protobuf:"varint,4,opt,name=min_balance,json=minBalance,proto3,oneof" json:"min_balance,omitempty"`
@@ -656,6 +658,7 @@ type AddRequest struct {
 	// 1 to 255 bytes, scoped to key, in place of request_id. It is kept for idempotency_retention.
 	IdempotencyKey string `protobuf:"bytes,7,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// With idempotency_key: the time of the first send, which every resend repeats.
+	// Without it, a resend after idempotency_retention applies again.
 	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1128,7 +1131,7 @@ type TransferRequest struct {
 	To   string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	// At least 1.
 	Amount int64 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
-	// A UUIDv7. A repeat returns the first outcome.
+	// A UUIDv7, or a UUIDv8 with that layout. A repeat returns the first outcome.
 	RequestId string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// 1 to 255 bytes, scoped to from, in place of request_id. It is kept for idempotency_retention.
 	IdempotencyKey string `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
@@ -1139,6 +1142,7 @@ type TransferRequest struct {
 	// Deprecated: Marked as deprecated in wqkv/v1/kv.proto.
 	HoldTimeout *durationpb.Duration `protobuf:"bytes,7,opt,name=hold_timeout,json=holdTimeout,proto3" json:"hold_timeout,omitempty"`
 	// With idempotency_key: the time of the first send, which every resend repeats.
+	// Without it, a resend after idempotency_retention applies again.
 	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1310,7 +1314,7 @@ type HoldRequest struct {
 	To   string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	// At least 1.
 	Amount int64 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
-	// A UUIDv7. A repeat returns the first outcome.
+	// A UUIDv7, or a UUIDv8 with that layout. A repeat returns the first outcome.
 	RequestId string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// 1 to 255 bytes, scoped to from, in place of request_id. It is kept for idempotency_retention.
 	IdempotencyKey string `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
@@ -1319,6 +1323,7 @@ type HoldRequest struct {
 	// Required: the time after which the amount returns to from, from 1 ms to 366 days.
 	HoldTimeout *durationpb.Duration `protobuf:"bytes,7,opt,name=hold_timeout,json=holdTimeout,proto3" json:"hold_timeout,omitempty"`
 	// With idempotency_key: the time of the first send, which every resend repeats.
+	// Without it, a resend after idempotency_retention applies again.
 	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

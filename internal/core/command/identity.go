@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -40,6 +41,12 @@ func (c *Command) ParseIdentity(requestID, idempotencyKey string) (err error) {
 // HasIdempotencyKey reports whether the identity of c is an idempotency key.
 func (c *Command) HasIdempotencyKey() bool { return c.Flags&FlagIdempotencyKey != 0 }
 
+// SetFirstSend sets FirstSentMs to a time that the caller has passed. The Unix epoch, which a default
+// timestamp has, must not pass for an absent time, so it becomes the millisecond before.
+func (c *Command) SetFirstSend(firstSentAt time.Time) {
+	c.FirstSentMs = cmp.Or(firstSentAt.UnixMilli(), -1)
+}
+
 // GetIdentityMs returns the timestamp of the identity of a write: that of its request ID, or else FirstSentMs.
 // It is 0 if the identity has none.
 func (c *Command) GetIdentityMs() int64 {
@@ -70,7 +77,7 @@ func (c *Command) validateIdentity() error {
 		return c.RequestID.validate()
 	}
 	if c.hasOwnFirstSend() && c.FirstSentMs < 0 {
-		return fmt.Errorf("first_sent_at is %s; expected a time after 1970", time.UnixMilli(c.FirstSentMs).UTC().Format(time.RFC3339))
+		return errors.New("first_sent_at is not after 1970-01-01T00:00:00Z; expected the time of the write's first send")
 	}
 	return nil
 }

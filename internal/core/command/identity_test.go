@@ -3,6 +3,7 @@ package command
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 
@@ -38,10 +39,13 @@ func TestRequestIDIgnoresFirstSend(t *testing.T) {
 	}
 }
 
-func TestFirstSendBefore1970IsInvalid(t *testing.T) {
-	write := Command{Kind: Delete, Flags: FlagIdempotencyKey, Key: sampleKey, FirstSentMs: -1}
-	if err := write.Validate(MaxValueBytes); err == nil || !strings.Contains(err.Error(), "first_sent_at is 1969") {
-		t.Errorf("the error is %v, expected it to name first_sent_at", err)
+func TestFirstSendUpTo1970IsInvalid(t *testing.T) {
+	for _, firstSentAt := range []time.Time{time.Unix(0, 0), time.Unix(-1, 0)} {
+		write := Command{Kind: Delete, Flags: FlagIdempotencyKey, Key: sampleKey}
+		write.SetFirstSend(firstSentAt)
+		if err := write.Validate(MaxValueBytes); err == nil || !strings.Contains(err.Error(), "first_sent_at") {
+			t.Errorf("the error for %v is %v, expected it to name first_sent_at", firstSentAt, err)
+		}
 	}
 }
 

@@ -37,7 +37,7 @@ func buildWrite(kind command.Kind, key string, request identifiedRequest) (write
 	write.Kind, write.Key = kind, []byte(key)
 	err = write.ParseIdentity(request.GetRequestId(), request.GetIdempotencyKey())
 	if err == nil && request.GetFirstSentAt() != nil {
-		write.FirstSentMs = request.GetFirstSentAt().AsTime().UnixMilli()
+		write.SetFirstSend(request.GetFirstSentAt().AsTime())
 		err = request.GetFirstSentAt().CheckValid()
 	}
 	return write, err

@@ -84,7 +84,7 @@ func addIdentityFlags(command *cobra.Command, requestIDUsage, idempotencyKeyUsag
 
 func addWriteFlags(command *cobra.Command) *writeFlags {
 	return addIdentityFlags(command, "`UUID` of the write; a repeat returns the first outcome (default: a new one)",
-		"any `text` of up to 255 bytes in place of --request-id; it is remembered for idempotency_retention")
+		"any `text` of up to 255 bytes in place of --request-id; after idempotency_retention a repeat applies again, unless it has --first-sent-at")
 }
 
 // addHoldIdentityFlags requires the identity of a hold.
