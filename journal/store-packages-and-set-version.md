@@ -46,6 +46,15 @@ command is the `SetVersion` writes none: a new cluster would otherwise start wit
 The interfaces to `kv/legacy` take commands and return results by value. A pointer that passes through an interface
 escapes, and would have put the command of every `Apply` on the heap, in new clusters too.
 
+With every map at version 4, 600 seeds had equal trace hashes before and after this change, and so did the checkpoint bytes
+and backup records of their 186,440 committed states. Then 22,000 seeds passed. A third of them start at version 4, and 2,116
+of the last 20,000 applied a `SetVersion` in a shard with an open hold or transfer.
+
+The new entry shifted every simulated schedule, and `TestOverloadKeepsItsGoodputAndEnds/to-one/10` then had 88% of saturation
+in its first second, against a limit of 90% and 93% before. Over 120 other seeds the mean was 94.1% before and 94.0% after,
+but 7 of 160 seeds were below 90%, and none before. In the failing seed the merchant's leader answers one probe late, followers
+redirect to its successor, and the routers move about 650 waiting credits there and back without any takeover.
+
 ## Unkeyed identities
 
 They cannot be converted, since only their hashes are stored. The plan was a count of such records, but a record does not

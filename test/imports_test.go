@@ -47,7 +47,7 @@ func requireLayers(t *testing.T, dependencies map[string][]string, layers [][]st
 // stateLayers are the packages of a shard's state machine.
 var stateLayers = [][]string{
 	{"internal/core/stateformat"},
-	{"internal/core/secret"},
+	{"internal/core/secret", "internal/core/kv/legacy/wallclock"},
 	{"internal/core/keys", "internal/core/outcome"},
 	{"internal/core/payment"},
 	{"internal/core/kv/legacy"},
@@ -70,13 +70,17 @@ func TestImportsPointOneWay(t *testing.T) {
 func TestDeterministicCoreImportsNoIO(t *testing.T) {
 	imports := listPackages(t, "Imports")
 	for _, name := range []string{"quorum", "replica", "shard", "health", "planner", "engine", "event",
-		"kv", "kv/legacy", "keys", "outcome", "payment", "secret", "stateformat"} {
+		"kv", "kv/legacy", "kv/legacy/wallclock", "keys", "outcome", "payment", "secret", "stateformat"} {
 		requireNoImport(t, imports, "internal/core/"+name, "os", "net", "net/http", "syscall", "crypto/rand", "internal/network/transport")
 	}
 }
 
 func TestCodeForEarlierReleasesHasOneImporter(t *testing.T) {
-	expected := map[string]string{"internal/core/kv/legacy": "internal/core/kv", "internal/migrate": "internal/tools/backup"}
+	expected := map[string]string{
+		"internal/core/kv/legacy":           "internal/core/kv",
+		"internal/core/kv/legacy/wallclock": "internal/core/payment",
+		"internal/migrate":                  "internal/tools/backup",
+	}
 	imports := listPackages(t, "Imports")
 	for imported, allowed := range expected {
 		for importer := range imports {

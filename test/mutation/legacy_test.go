@@ -32,7 +32,7 @@ func TestNewClusterRunsNoLegacyCode(t *testing.T) {
 	}
 }
 
-// writePanicOverlay returns the path of an overlay in which every function of internal/legacyPackage panics.
+// writePanicOverlay returns the path of an overlay in which every function of internal/legacyPackage and its subpackages panics.
 func writePanicOverlay(t *testing.T, legacyPackage string) string {
 	requireNoError := func(err error) {
 		t.Helper()
@@ -41,11 +41,13 @@ func writePanicOverlay(t *testing.T, legacyPackage string) string {
 		}
 	}
 	replacements := map[string]string{}
-	pattern, err := filepath.Abs(filepath.Join("../../internal", legacyPackage, "*.go"))
+	directory, err := filepath.Abs(filepath.Join("../../internal", legacyPackage))
 	requireNoError(err)
-	paths, err := filepath.Glob(pattern)
+	paths, err := filepath.Glob(filepath.Join(directory, "*.go"))
 	requireNoError(err)
-	for _, path := range paths {
+	nestedPaths, err := filepath.Glob(filepath.Join(directory, "*", "*.go"))
+	requireNoError(err)
+	for _, path := range append(paths, nestedPaths...) {
 		source, err := os.ReadFile(path)
 		requireNoError(err)
 		replacements[path] = filepath.Join(t.TempDir(), filepath.Base(path))

@@ -49,7 +49,7 @@ func init() {
 		},
 		{
 			name: "version_spares_keys_of_version_1", file: "core/kv/version.go",
-			original: "if !s.isNew() {", replacement: "if false {",
+			original: "if !isNew {\n\t\ts.legacy", replacement: "if false {\n\t\ts.legacy",
 			testPackage: "core/kv", testName: "TestKeysWithoutSecretCountAsImportedAtVersion5",
 		},
 	}...)

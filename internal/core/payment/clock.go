@@ -27,6 +27,16 @@ type holdClock struct {
 	epoch  clockEpoch
 	// legacyWallClock is empty from the first Advance of protocol version 5.
 	legacyWallClock wallclock.History
+	// hasLegacyWallClock is false only if that is empty. It keeps a new shard from calling it.
+	hasLegacyWallClock bool
+}
+
+// delayStartMs returns the start of a timeout that would otherwise start at startMs.
+func (c *holdClock) delayStartMs(startMs int64) int64 {
+	if !c.hasLegacyWallClock {
+		return startMs
+	}
+	return c.legacyWallClock.DelayStartMs(startMs)
 }
 
 func (c *holdClock) getLegacyClock() wallclock.LoggedClock {
@@ -44,12 +54,14 @@ func (s *State) ApplyAdvance(request *command.AdvanceArguments) {
 			holdStarts = s.holds.iterateStarts
 		}
 		c.legacyWallClock.ApplyAdvance(request, c.getLegacyClock(), holdStarts)
+		c.hasLegacyWallClock = true
 	}
-	s.holds.startTimeouts(c.legacyWallClock.DelayStartMs(clockMs + uncertaintyMs))
+	s.holds.startTimeouts(c.delayStartMs(clockMs + uncertaintyMs))
 	wall := request.GetWallTime()
 	if s.legacy == nil && wall.UnixMs != 0 {
 		s.dateHolds(wall.UnixMs - wall.UncertaintyMs - request.ClockMs)
 		c.legacyWallClock = wallclock.History{}
+		c.hasLegacyWallClock = false
 		if wall.MayFollowGap {
 			c.epoch++
 		}

@@ -71,7 +71,7 @@ const (
 func (s *State) openHold(debited debit, request *command.TransferArguments, result *command.Result) {
 	opened := &hold{debit: debited, timeoutMs: request.HoldTimeoutMs, expiresAtMs: request.ExpiresAtMs, epoch: s.clock.epoch}
 	if request.ClockMs != 0 {
-		opened.deadlineMs = s.clock.legacyWallClock.DelayStartMs(request.ClockMs) + opened.timeoutMs
+		opened.deadlineMs = s.clock.delayStartMs(request.ClockMs) + opened.timeoutMs
 	}
 	s.holds.addHold(opened)
 	if debited.RequestMs != outcome.Retained {

@@ -53,7 +53,7 @@ func (s *View) YieldClock(yield stateformat.YieldSection) bool {
 	if logged.Anchor.BootID != 0 && !yield(stateformat.ClockAnchorSection, binary.AppendVarint(logged.Anchor.AppendTo(nil), logged.UnixMs)) {
 		return false
 	}
-	return s.clock.legacyWallClock.YieldSections(yield)
+	return !s.clock.hasLegacyWallClock || s.clock.legacyWallClock.YieldSections(yield)
 }
 
 // YieldWriteOffs yields the sections of the written-off transfers.
@@ -98,8 +98,10 @@ func (s *State) LoadSection(tag stateformat.SectionTag, fields *codec.Reader) bo
 		s.clock.logged.UnixMs = fields.Varint()
 	case stateformat.WallClockSection:
 		s.clock.legacyWallClock.LoadOffsets(fields)
+		s.clock.hasLegacyWallClock = true
 	case stateformat.WallClockUncertaintySection:
 		s.clock.legacyWallClock.LoadUncertainties(fields)
+		s.clock.hasLegacyWallClock = true
 	case stateformat.WrittenOffSection:
 		s.writtenOff = append(s.writtenOff, command.ReadReportedTransfers(fields)...)
 	case stateformat.HoldSection:
