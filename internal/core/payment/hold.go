@@ -140,7 +140,7 @@ func (s *State) closeMissingHold(closing *command.Command, digest outcome.Digest
 		return
 	case (!found || first.IsPresumedCancellation()) && isForgettable && closing.HasIdempotencyKey():
 		result.SetError(command.StatusExpired, "idempotency_key has no hold, and a restore or idempotency_retention may have removed one: "+
-			"if it is recent, resend it first or pass its first_sent_at; an older one would apply again, so reconcile it by reading")
+			"if it is recent, resend it first or pass its first_sent_at; otherwise reconcile it by reading")
 		return
 	case !found && !isForgettable:
 		s.outcomes.RecordOutcome(&digest, outcome.First{Reason: command.ReasonCanceled}, nil)
