@@ -65,4 +65,6 @@ With that alone, 3 of the first 1,000 seeds still failed, for two more reasons.
 - In seeds 606 and 659, the shard went to its preferred leader just before the last member's return. That leader had been away, and dated the changes that it had missed at its own return.
   The handover already waited for a suppressed return; it now also waits for one that only a probation or the budget delays.
 
+Then 1 of about 2,350 failed, seed 441: a substitute that was leaving handed over to a member that had just returned, with the same effect. It now hands over to the intended member that has been in the table longest.
+
 **Cost.** Such a shard sends several state copies at once, as it already did to replace several slow members.

@@ -200,19 +200,23 @@ func (s *shardPlan) removeOtherSubstitutes(remaining []member, table quorum.Tabl
 
 // planHandoverBeforeRemoval avoids the delay of a leader that removes itself, and hands over only afterwards.
 func (s *shardPlan) planHandoverBeforeRemoval(leaver *member, table quorum.Table) Action {
-	if leaver.id == s.self {
-		return s.planHandover(triggerMembership, leaver.describeStatus())
-	}
 	self := findMember(s.members, s.self)
-	if self == nil || table.FindMember(s.self) >= 0 || s.now < s.state.handoverAfter {
+	if self == nil || table.FindMember(s.self) >= 0 {
 		return Action{}
 	}
-	// Another substitute that leaves would hand the shard back.
-	target := s.selectLeader(func(m *member) bool { return m.intended && m.ready && m.votes > 0 && m.class == classHealthy })
-	if target == nil {
-		return Action{}
+	if len(s.history.replaced) > 0 && s.now >= s.state.handoverAfter {
+		// Members are listed in the order of their joins. One that has just returned overestimates the changes that it missed, and would delay the others.
+		index := slices.IndexFunc(s.members, func(m member) bool {
+			return m.id != s.self && m.intended && m.ready && m.votes > 0 && m.class == classHealthy && s.acceptsLoad(&m) && s.mayBeElected(&m)
+		})
+		if index >= 0 {
+			return s.buildHandover(&s.members[index], triggerMembership, self.describeStatus())
+		}
 	}
-	return s.buildHandover(target, triggerMembership, self.describeStatus())
+	if leaver.id != s.self {
+		return Action{} // another substitute that leaves would hand the shard back
+	}
+	return s.planHandover(triggerMembership, self.describeStatus())
 }
 
 func (s *shardPlan) planRemoval(leaver *member, table quorum.Table) Action {

@@ -151,7 +151,7 @@ func TestRandomFaultsEndInIntendedState(t *testing.T) {
 
 // Under these seeds the preferred leader returns before another replaced member.
 func TestReturnedLeaderDelaysNoOtherReturn(t *testing.T) {
-	checkRandomFaults(t, 17, 28, 62, 71, 606, 659)
+	checkRandomFaults(t, 17, 28, 62, 71, 441, 606, 659)
 }
 
 // Under these seeds, a shard has more replaced members than the limit on changes lets return one at a time.
