@@ -29,3 +29,13 @@ An older `wqkv backup` is refused by such a shard: it could copy the secrets as 
 - Records and tombstones from before version 4 still match colliding keys, the records until they expire.
 - The ninth key with one routing hash is refused with `invalid_argument`. Clients compute that hash and a `Scan` cursor is one, so it cannot be secret, and all keys that share it must fit one page and one response.
   Any bound leaves this refusal, which is explicit and changes nothing.
+
+## Version 5: an unkeyed outcome gives no answer
+
+An outcome of commit `6a4e5e2` still answered `applied` to the `Resolve` of a colliding key. The record has only hashes, so no check can tell that request from the true resend. From version 5 both get `failed_precondition`, or `expired` from `Resolve`.
+Refusing only while the shard has a second key with that hash was rejected: the key that owns the record may be deleted, or may never have been created.
+
+An open hold and a transfer in transit name their key, and still answer. A closing gives such a hold its keyed identity first, or the repeat of an applied `Capture` could never learn its outcome.
+
+**Cost.** A write from before version 4 that is unsettled at the raise, or in a restored backup, must be reconciled by reading. The fixtures of those releases show their first outcomes only in a cluster that is kept at version 4.
+The ninth key of one hash stays refused, as a stated limit. Test: `TestUnkeyedRecordAnswersNoOtherKey`, with a mutant.
