@@ -22,7 +22,6 @@ from typing import NamedTuple
 
 SCRIPT_DIRECTORY = pathlib.Path(__file__).resolve().parent
 REPOSITORY_ROOT = SCRIPT_DIRECTORY.parents[1]
-RELEASED_COMMITS = {"WQKV_FIRST": "2b31e5e", "WQKV_OLD": "8f30b3f", "WQKV_PREVIOUS": "6a4e5e2"}
 PORTS_PER_JOB = 200
 SCRIPT_TIMEOUT_S = 600
 # A script that overloads its cluster can fail its own setup by chance. A broken one fails it every time.
@@ -55,17 +54,10 @@ def list_mismatches(cases: list[Case]) -> list[str]:
     ) for name in sorted(names)]
 
 
-def build_binaries(output_directory: pathlib.Path) -> dict[str, str]:
-    """Return the environment variables that name the binaries of the checkout and of the releases."""
-    source_directories = {"WQKV": REPOSITORY_ROOT}
-    for variable, commit in RELEASED_COMMITS.items():
-        archive = subprocess.check_output(["git", "archive", "--prefix", commit + "/", commit], cwd=REPOSITORY_ROOT)
-        subprocess.run(["tar", "-x", "-C", output_directory], input=archive, check=True)
-        source_directories[variable] = output_directory / commit
-    paths = {variable: str(output_directory / variable.lower()) for variable in source_directories}
-    for variable, directory in source_directories.items():
-        subprocess.run(["go", "build", "-trimpath", "-buildvcs=false", "-o", paths[variable], "./cmd/wqkv"], cwd=directory, check=True)
-    return paths
+def build_binary(output_directory: pathlib.Path) -> str:
+    path = str(output_directory / "wqkv")
+    subprocess.run(["go", "build", "-trimpath", "-buildvcs=false", "-o", path, "./cmd/wqkv"], cwd=REPOSITORY_ROOT, check=True)
+    return path
 
 
 def run_script(command: list[str], environment: dict[str, str]) -> tuple[int, str]:
@@ -101,7 +93,7 @@ def run_cases() -> None:
 
     with tempfile.TemporaryDirectory() as output_directory, concurrent.futures.ThreadPoolExecutor(arguments.jobs) as executor:
         os.chmod(output_directory, 0o755)  # some scripts run the binary as an unprivileged user
-        environment = {**os.environ, **build_binaries(pathlib.Path(output_directory)), "PYTHONDONTWRITEBYTECODE": "1"}
+        environment = {**os.environ, "WQKV": build_binary(pathlib.Path(output_directory)), "PYTHONDONTWRITEBYTECODE": "1"}
 
         def attempt_case(case: Case) -> str:
             base_port, start_time = base_ports.get(), time.monotonic()
