@@ -39,7 +39,7 @@ Only the last was built. The hashes are keyed, so they are spread evenly, and pa
 2,000,000 lookups in ten files of 350,000 records took 2,000,000 reads. Clustered hashes cost reads, never answers, and the property test draws them.
 The 48.2 bytes are a hash (8), a time (4), a size (1), an outcome of 27 to 33 bytes, 2.8 of slack and 2.3 of filter. The time lets a merge drop expired records, and bounds what a dropped file loses.
 
-Checksums are seeded with the file's extent, its sum of records and the page's index, so an intact page from elsewhere is damage. There is no header: nothing reads a file without its descriptor of about 66 bytes.
+Checksums are seeded with the file's extent, its sum of records, its count of home pages and the page's index, so an intact page from elsewhere is damage. There is no header: nothing reads a file without its descriptor of about 66 bytes.
 
 The filter library's hash function is now a stored format, and a change in it would turn stored keys into new ones. A committed file pins it.
 The library's loader trusts its sizes, so `decodeFilter` checks them first.
@@ -98,8 +98,16 @@ The amplifications are computed, for the year's shard, without the young tiers.
 | Merging the young runs straight into all old ones | One rewrite fewer. But their filters would have to stay in memory for the hours of that merge, or a lookup reads 20 files |
 | Never merging the files, and keeping a local index of hash to file number | Merges would move 8 bytes instead of 48, and backups would copy each byte once. But files and descriptors grow by one per tail (26,000 a year in a shard, 180,000 a month for the merchant), and every replica needs a second, unreplicated structure before it can lead |
 
+## What a second reader found
+
+- **A merge of newer runs dropped an expired capture while its hold stayed in an older run,** so the hold would have counted as open. The property test allows any record before the horizon to be missing, and
+  so missed it. Now only a merge that includes the oldest run drops records, as an LSM tree drops tombstones only in its last level.
+- **A descriptor with a wrong `HomePageCount` made stored records absent,** with valid checksums. The field is now in their seed.
+- **A page with valid checksums was trusted.** A time of 2³²-1 in it stopped the merging process, and one hash that was too high hid the rest of the page. A read now checks the order and the times of each whole page.
+
 ## What the rest of the archive must do
 
+- **Write a hold's outcome again in the tail of its closing.** The archive never expires a closing before its hold, but may expire the hold before a closing in a later tail.
 - **Freeze** a tail at 1 MiB, which is every 6 minutes for a shard at the peak and every 5 s for the merchant, or earlier if the node's budget for all tails is exceeded, largest first. No timer is needed without a retention.
   One tail is frozen at a time, so under a burst the next one is simply larger.
 - **A backup that copies every new file copies 3 to 9 times the new bytes,** because merged files have new names. Reading only the records that are later than the base's would store each once; that is undecided.

@@ -18,6 +18,10 @@ func init() {
 		original: "max(c.lossHorizon, file.MaxTime+1)", replacement: "max(c.lossHorizon, file.MaxTime)",
 		testPackage: "core/archive", testName: "TestDroppedFileRaisesTheHorizonAndExpiresNoOther",
 	}, mutant{
+		name: "young_merge_drops_expired_capture", file: "core/archive/catalog.go",
+		original: "if start == 0 {", replacement: "if true {",
+		testPackage: "core/archive", testName: "TestExpiryDropsNoRecordBeforeAnOlderOneOfItsHash",
+	}, mutant{
 		name: "archive_lists_unflushed_rename", file: "daemon/storage/archive.go",
 		original: "if err := a.directory.syncEntries(); err != nil {", replacement: "if err := error(nil); err != nil {",
 		testPackage: "daemon/storage", testName: "TestListedArchiveFileSurvivesPowerLoss",

@@ -73,6 +73,7 @@ func (b *Builder) LoadMerge(merge Merge, getData func(Name) io.ReaderAt) error {
 
 // dropRecordsBefore removes the records of each hash whose latest record is before horizon.
 // They go together, because a hold without its capture would count as open, and a capture without its hold as new.
+// That covers only this merge's inputs: see Catalog.Expire.
 func (b *Builder) dropRecordsBefore(horizon Time) {
 	b.sortEntries()
 	kept := b.entries[:0]

@@ -65,7 +65,12 @@ func (c *Catalog) PrepareMerge(extent Extent) (merge Merge, ok bool) {
 		return Merge{}, false
 	}
 	inputs := slices.Collect(func(yield func(*Descriptor) bool) { yieldRunFiles(c.runs[start:end], extent.Hashes, yield) })
-	return Merge{Extent: extent, Inputs: inputs, Horizon: c.expiryHorizon}, true
+	merge = Merge{Extent: extent, Inputs: inputs}
+	// An older run may have a hold, which would count as open if this merge dropped its capture.
+	if start == 0 {
+		merge.Horizon = c.expiryHorizon
+	}
+	return merge, true
 }
 
 // AddMerged replaces what the catalog has in the extent of file. It reports false, and changes nothing, if that is
@@ -103,7 +108,8 @@ func (c *Catalog) findMergeRuns(extent Extent) (start, end int, ok bool) {
 	return start, end, true
 }
 
-// Expire allows merges to omit the records before horizon, and removes the oldest runs that have no others.
+// Expire allows the merges of the oldest run to omit the records before horizon, and removes the oldest runs that have
+// no others. So a record never expires before an older one of its hash, but may before a newer one in a later tail.
 func (c *Catalog) Expire(horizon Time) {
 	c.expiryHorizon = max(c.expiryHorizon, horizon)
 	for len(c.runs) > 0 && c.runs[0].findMaxTime() < c.expiryHorizon {

@@ -259,3 +259,25 @@ func TestMalformedCatalogIsRefusedOrUsable(t *testing.T) {
 		}
 	}
 }
+
+// The hold is in tail 1, beside a record that has not expired, and its capture is in tail 2.
+func TestExpiryDropsNoRecordBeforeAnOlderOneOfItsHash(t *testing.T) {
+	a := newTestArchive(t)
+	a.builder.Reset(firstTail)
+	a.builder.AddRecord(Record{Hash: 1, Time: 1})
+	a.builder.AddRecord(Record{Hash: 2, Time: 9})
+	a.catalog.AddTail(a.storeFile())
+	a.addTail(1)
+	a.addTail(3)
+	a.catalog.Expire(3)
+	a.mergeTails(2, 3, AllHashes)
+	found := a.findRecords(1)
+	if len(found) != 2 {
+		t.Errorf("the records are %+v, expected the capture and the hold", found)
+	}
+	a.mergeTails(1, 3, AllHashes)
+	found = a.findRecords(1)
+	if len(found) != 0 {
+		t.Errorf("after a merge of all runs the records are %+v, expected none", found)
+	}
+}

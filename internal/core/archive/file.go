@@ -32,20 +32,23 @@ func (f File) VisitRecords(hashes Range, visit func(Record)) error {
 	firstHomeIndex := f.findHomeIndex(max(hashes.First, f.Hashes.First))
 	lastHomeIndex := f.findHomeIndex(min(hashes.Last, f.Hashes.Last))
 	pagesPerRead := min(lastHomeIndex-firstHomeIndex+lookupPageCount, scanPageCount)
+	var previousHash uint64
 	return f.visitPages(firstHomeIndex, pagesPerRead, func(index int, current page) (needsNext bool, err error) {
+		// The whole page is checked, because one hash that is too high would otherwise hide the records after it.
 		for data := current.records; len(data) > 0; {
 			record := getFirstRecord(data)
 			switch {
 			case record == nil:
 				return false, f.newDamageError("page %d ends inside a record", index)
-			case record.getHash() > hashes.Last:
-				return false, nil
-			case record.getHash() >= hashes.First:
+			case record.getHash() < previousHash || record.getTime() > f.MaxTime:
+				return false, f.newDamageError("hash %016x in page %d is out of order, or its time is after %d", record.getHash(), index, f.MaxTime)
+			case hashes.Contains(record.getHash()):
 				visit(record.decode())
 			}
+			previousHash = record.getHash()
 			data = data[len(record):]
 		}
-		return index < lastHomeIndex || current.overflows, nil
+		return previousHash <= hashes.Last && (index < lastHomeIndex || current.overflows), nil
 	})
 }
 

@@ -263,3 +263,37 @@ func TestConvertTimeNeverMakesARecordOlder(t *testing.T) {
 		}
 	}
 }
+
+func TestWrongHomePageCountIsNeverAnAbsentRecord(t *testing.T) {
+	records := generateOutcomes(1, 2000)
+	descriptor, content := buildFile(t, firstTail, records)
+	descriptor.HomePageCount /= 2
+	for _, record := range records {
+		found, err := appendRecords(nil, File{&descriptor, bytes.NewReader(content)}, Range{First: record.Hash, Last: record.Hash})
+		if _, ok := errors.AsType[*DamageError](err); !ok {
+			t.Fatalf("hash %016x has the records %+v, error %v; expected a DamageError", record.Hash, found, err)
+		}
+	}
+}
+
+// Each fault has valid checksums, as in a file from a faulty peer. A merge would make its loss of records permanent.
+func TestMergeRefusesMalformedInput(t *testing.T) {
+	records := []Record{{Hash: 10, Time: 1}, {Hash: 20, Time: 1}, {Hash: 30, Time: 1}}
+	descriptor, content := buildFile(t, firstTail, records)
+	for name, edit := range map[string]func(second []byte){
+		"time above MaxTime": func(second []byte) { binary.LittleEndian.PutUint32(second[8:], math.MaxUint32) },
+		"time above summary": func(second []byte) { binary.LittleEndian.PutUint32(second[8:], 2) },
+		"hash out of order":  func(second []byte) { binary.LittleEndian.PutUint64(second, 1<<40) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			faulty := slices.Clone(content)
+			edit(faulty[pageHeaderBytes+recordHeaderBytes:])
+			sealBlock(faulty[:pageBytes], descriptor.getChecksumSeed())
+			merge := Merge{Extent: Extent{Tails: firstTail.Tails, Hashes: Range{First: 0, Last: 100}}, Inputs: []*Descriptor{&descriptor}}
+			err := new(Builder).LoadMerge(merge, func(Name) io.ReaderAt { return bytes.NewReader(faulty) })
+			if _, ok := errors.AsType[*DamageError](err); !ok {
+				t.Errorf("the error is %v, expected a DamageError", err)
+			}
+		})
+	}
+}

@@ -33,10 +33,12 @@ type page struct {
 }
 
 // getChecksumSeed ties checksums to the file. The seed of a page adds its index, and that of the filter adds
-// PageCount, so an intact page from another file or another offset is damage.
+// PageCount, so an intact page from another file or another offset is damage. It covers every field that selects
+// a home page, since a lookup in a wrong one would find nothing.
 func (d *Descriptor) getChecksumSeed() uint64 {
-	var buffer [48]byte
-	return xxh3.Hash(codec.AppendUint64(d.appendExtent(buffer[:0]), d.Sum))
+	var buffer [56]byte
+	fields := codec.AppendUint64(d.appendExtent(buffer[:0]), d.Sum)
+	return xxh3.Hash(codec.AppendUint64(fields, uint64(d.HomePageCount)))
 }
 
 // sealBlock sets the checksum that block starts with.
