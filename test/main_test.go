@@ -100,7 +100,7 @@ func (c *testCluster) startNodes(config devcluster.Config) {
 // startProcess runs a node outside the local cluster's control until the test ends.
 func (c *testCluster) startProcess(node devcluster.Node) { c.startExecutable(binaryPath, node) }
 
-func (c *testCluster) startExecutable(path string, node devcluster.Node) {
+func (c *testCluster) startExecutable(path string, node devcluster.Node) *exec.Cmd {
 	logFile, err := os.Create(node.LogFile)
 	requireNoError(c.t, err)
 	defer logFile.Close()
@@ -109,6 +109,7 @@ func (c *testCluster) startExecutable(path string, node devcluster.Node) {
 	requireNoError(c.t, process.Start())
 	c.t.Cleanup(func() { _ = process.Wait() }) // the test's context has killed it
 	requireNoError(c.t, c.WaitForListener(c.t.Context(), node.APIURL))
+	return process
 }
 
 // buildSpareNode describes an empty node with a new name and port.

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -198,6 +200,47 @@ func TestCommittedPaymentDirectoriesOpen(t *testing.T) {
 			c.waitForProtocolVersion(protocol.Latest, nodes...)
 			c.verifyFixturePayments(fixture)
 		})
+	}
+}
+
+// Only version 4 shows the first outcomes of the earlier writes, and only the previous release raises a directory to it.
+// This release then reads those outcomes from the fixture's entries, or from a checkpoint that has replaced them.
+func TestCommittedPaymentDirectoriesKeepOutcomesAtVersion4(t *testing.T) {
+	t.Parallel()
+	for _, fixture := range paymentsFixtures {
+		t.Run(fixture.name, func(t *testing.T) {
+			fixture.isKeptAtVersion4 = true
+			c, nodes := prepareFixtureCluster(t, fixture.getPath())
+			c.recoverWithPreviousRelease(nodes)
+			for _, node := range nodes {
+				node.Command = append(node.Command, "--max-protocol-version", "4")
+				c.startProcess(node)
+			}
+			requireNoError(t, c.WaitForRecovery(t.Context()))
+			c.verifyFixturePayments(fixture)
+		})
+	}
+}
+
+// recoverWithPreviousRelease leaves the copied directories of nodes at protocol version 4, without lost state.
+func (c *testCluster) recoverWithPreviousRelease(nodes []devcluster.Node) {
+	releasedPath := c.getReleasedBuild().binaryPath
+	var processes []*exec.Cmd
+	for _, node := range nodes {
+		processes = append(processes, c.startExecutable(releasedPath, node))
+	}
+	c.waitUntil(func(context.Context) error {
+		output, exitCode := c.runExecutable(releasedPath, "recover", "clear-lost-state", "--all", "--endpoints", strings.Join(c.Endpoints, ","))
+		if exitCode != 0 {
+			return errors.New(output)
+		}
+		return nil
+	})
+	requireNoError(c.t, c.WaitForRecovery(c.t.Context()))
+	c.waitForProtocolVersion(protocol.Version4, nodes...)
+	for _, process := range processes {
+		requireNoError(c.t, process.Process.Kill())
+		_ = process.Wait() // it reports the signal
 	}
 }
 

@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/planner"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/daemon/storage/memfs"
+	"bunting.example/wqkv/internal/testsupport/kvtest"
 	"bunting.example/wqkv/internal/testsupport/scripted"
 )
 
@@ -70,7 +70,7 @@ func createCluster(t testing.TB, configure ...func(*engine.Options)) *cluster {
 		change(&c.options)
 	}
 	clusterMap := &placement.Map{
-		ProtocolVersion: protocol.Latest,
+		ProtocolVersion: kvtest.GetTestVersion(t),
 		ClusterName:     "test", Version: 1, Shards: []placement.Shard{{Members: allNodes}, {Members: allNodes}},
 		Settings: placement.Settings{ReplicaCount: nodeCount, RequestRetention: retention, RebuildDelay: time.Hour},
 	}

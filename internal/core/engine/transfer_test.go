@@ -10,6 +10,7 @@ import (
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/testsupport/kvtest"
 	"bunting.example/wqkv/internal/testsupport/scripted"
 )
 
@@ -27,7 +28,7 @@ type paymentCluster struct {
 }
 
 func startPaymentCluster(t *testing.T, configure ...func(*engine.Options)) *paymentCluster {
-	return startPaymentClusterAt(t, protocol.Latest, configure...)
+	return startPaymentClusterAt(t, kvtest.GetTestVersion(t), configure...)
 }
 
 func startPaymentClusterAt(t *testing.T, version protocol.Version, configure ...func(*engine.Options)) *paymentCluster {

@@ -133,7 +133,7 @@ func BenchmarkIdempotencyKeys(b *testing.B) {
 	for name, size := range map[string]struct{ version, balance int64 }{"typical": {1 << 22, 1e7}, "restored": {1 << 51, 1e12}} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				b.ReportMetric(measureIdempotencyBytes(*idempotencyKeyCount, size.version, size.balance), "bytes/key")
+				b.ReportMetric(measureIdempotencyBytes(b, *idempotencyKeyCount, size.version, size.balance), "bytes/key")
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N**idempotencyKeyCount), "ns/key")
 		})
@@ -147,9 +147,9 @@ func measureHeapBytes() int64 {
 	return int64(statistics.HeapAlloc)
 }
 
-func measureIdempotencyBytes(keyCount int, firstVersion, balance int64) float64 {
+func measureIdempotencyBytes(t testing.TB, keyCount int, firstVersion, balance int64) float64 {
 	const accountCount = 10_000
-	c, random := kvtest.NewCluster(nil, 128, nil), rand.New(rand.NewPCG(1, 2))
+	c, random := kvtest.NewCluster(t, 128, nil), rand.New(rand.NewPCG(1, 2))
 	accounts := make([][]byte, accountCount)
 	for number := range accounts {
 		accounts[number] = kvtest.FormatAccountKey(number)
@@ -171,7 +171,7 @@ func measureIdempotencyBytes(keyCount int, firstVersion, balance int64) float64 
 }
 
 func TestIdempotencyKeyUsesUnder56Bytes(t *testing.T) {
-	if size := measureIdempotencyBytes(400_000, 1<<51, 1e12); size >= 56 {
+	if size := measureIdempotencyBytes(t, 400_000, 1<<51, 1e12); size >= 56 {
 		t.Fatalf("a key uses %.1f bytes, expected under 56", size)
 	}
 }

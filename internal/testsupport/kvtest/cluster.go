@@ -26,10 +26,19 @@ type Cluster struct {
 	ClockMs, stampMs int64
 }
 
-// NewCluster returns the shards of a new cluster, with balances.
+// NewCluster returns the shards of a new cluster of the version that GetTestVersion returns, with balances.
 func NewCluster(t Reporter, shardCount int, balances map[string]int64) *Cluster {
 	return buildCluster(t, shardCount, balances, func(index int) *Shard {
-		return &Shard{Store: NewStore(buildSecretRange(index, shardCount, 0xff))}
+		own := buildSecretRange(index, shardCount, 0xff)
+		version := GetTestVersion(t)
+		if version == protocol.Latest {
+			return &Shard{Store: NewStore(own)}
+		}
+		shard := NewLegacyShard()
+		if version == protocol.Version4 {
+			shard.Execute(own.BuildCommand())
+		}
+		return shard
 	})
 }
 

@@ -18,6 +18,7 @@ import (
 // Reporter is the part of testing.TB that rapid.T also implements.
 type Reporter interface {
 	Helper()
+	Name() string
 	Fatalf(format string, args ...any)
 }
 

@@ -59,3 +59,14 @@ func (n *node) inspectLog() storage.ReplayReport {
 	requireNoError("replay an image of the disk", err)
 	return report
 }
+
+// cutPower also corrupts torn sectors while every log has the legacy format, which must take them for a torn write.
+// With sector checksums they are damage, which corruptLogTails injects within the protocol's limits.
+func (n *node) cutPower() {
+	seed := n.cluster.random.Uint64()
+	if n.cluster.clusterMap.Supports(protocol.Version5) {
+		n.fs.Crash(seed)
+	} else if n.fs.CrashAndCorrupt(seed) {
+		n.cluster.count("torn sectors corrupted in the legacy format")
+	}
+}

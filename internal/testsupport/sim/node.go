@@ -148,7 +148,7 @@ func (n *node) stop(mode stopMode) {
 
 func (n *node) loseUnflushedData(mode stopMode) {
 	if mode == powerLoss {
-		n.fs.Crash(n.cluster.random.Uint64())
+		n.cutPower()
 		n.marker = new(storage.FlushMarker)
 	} else {
 		n.fs.KillProcess()
