@@ -6,7 +6,7 @@ It compared the names of all tests and mutants at both commits, and the test tha
 
 ## Weaker, and restored
 
-None of the restored tests found a fault in the product. The authors had reported the first three losses, in part, and not the last two.
+None of the restored tests found a fault in the product. The authors had reported the changes behind the first, third and fourth row, but not the others.
 
 | Loss | Restored by |
 |---|---|
@@ -28,7 +28,7 @@ where version 5 returns its outcome. Both answers are true. The package takes mi
 |---|---|---|
 | Peers and leaders below version 4 | The closing probes of version 2, its false stalls, its readiness exemption, the version 3 cases of clock jumps, resets, restores, backups and incarnations, and their mutants | The mutated code is deleted. `capture_precedes_pending_gap` survives the hold schedules, since it needs a log without an anchor, which only version 2 wrote; such a hold is now bounded by its first send |
 | Commands below version 4 | The refusal of links that they misread, the clock from the `Date` header, `init --for-restore` against old nodes | The `backup` of 2b31e5e, and the `backup` and `export --sum` of 8f30b3f and 6a4e5e2, were run against a new cluster. Each is refused when it fetches the map |
-| Margins, and backups that read wall clocks | The refusal of a backup while clocks disagree, and four mutants | A backup copies `expires_at`. Margins in old backups and gaps in old logs keep tests of their own |
+| Margins, and backups that read wall clocks | The refusal of a backup while clocks disagree, and five mutants | A backup copies `expires_at`. Margins in old backups and gaps in old logs keep tests of their own |
 | The restore's wait | `--ignore-future-request-ids` and the three tests of the wait | The resend that the wait protected is now refused or answered, in three new tests |
 | Guesses at truncated imports | Five tests | Control totals are mandatory, and two tests cut a file at every byte |
 
@@ -51,7 +51,7 @@ These cannot be restored. Each gives up an answer, and admits no wrong one.
 | `TestOneFastClockAdmitsNoFutureRequestIDAfterReboot` | One fast clock admits no future request ID | It may, and the write applies once |
 | `TestFastMinorityMovesNoHorizon` | Holds for any key | At version 5 only for a key with `first_sent_at`; another one gets `expired` |
 | Fixtures from before version 4 | A repeat gets its first outcome | At version 5 it is refused, and the balances are exact |
-| Discovery | A majority of the endpoints decides | A map that omits a serving or silent endpoint is refused |
+| Discovery | A majority of the endpoints decides | A map that omits an endpoint which does not serve it is refused |
 | `TestClusterFollowsNodesToNewAddresses` | The released load starts with all five addresses | With the two that stay. It now runs the client of ef65440, which refuses three former addresses |
 
 Two gaps are new, and were left. The simulator accepts `expired` for a dated write that never had a record, so it would not notice a needless refusal of a first send; scripted tests cover that.

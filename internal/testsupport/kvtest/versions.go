@@ -27,6 +27,13 @@ func RunAtVersion(t *testing.T, version protocol.Version, tests ...func(*testing
 	})
 }
 
+// RunAtEarlierVersions is RunAtVersion for each version before the latest that NewCluster supports.
+func RunAtEarlierVersions(t *testing.T, tests ...func(*testing.T)) {
+	for version := protocol.Version3; version < protocol.Latest; version++ {
+		RunAtVersion(t, version, tests...)
+	}
+}
+
 // GetTestVersion returns the version of the RunAtVersion that t runs in, or else the latest.
 func GetTestVersion(t Reporter) protocol.Version {
 	for version := protocol.Version3; version < protocol.Latest; version++ {
