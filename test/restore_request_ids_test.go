@@ -11,9 +11,9 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 )
 
-// depositFromFastClock applies a deposit of 100 whose request ID is nine minutes ahead, and returns it.
-func (c *testCluster) depositFromFastClock() client.AddRequest {
-	requestID := command.BuildRequestID(time.Now().Add(9*time.Minute).UnixMilli(), 0, 1)
+// depositFromFastClock applies a deposit of 100 whose request ID is ahead by lead, and returns it.
+func (c *testCluster) depositFromFastClock(lead time.Duration) client.AddRequest {
+	requestID := command.BuildRequestID(time.Now().Add(lead).UnixMilli(), 0, 1)
 	deposit := client.AddRequest{Key: "account/1", Delta: 100, Create: true, RequestID: client.RequestID(requestID)}
 	_, err := c.openClient().Add(c.t.Context(), deposit)
 	requireNoError(c.t, err)
@@ -30,7 +30,7 @@ func expectNewBalance(t *testing.T, kv *client.Client, add client.AddRequest, ex
 
 func TestRestoreOfReleasedBackupRefusesResendAndAppliesNewWrites(t *testing.T) {
 	old := startReleasedCluster(t, 5, 5)
-	deposit := old.depositFromFastClock()
+	deposit := old.depositFromFastClock(9 * time.Minute)
 	directory := filepath.Join(old.directory, "backup")
 	output, exitCode := old.runReleasedCommand("backup", directory, "--endpoints", old.Endpoints[0])
 	if exitCode != 0 {
@@ -50,4 +50,28 @@ func TestRestoreOfReleasedBackupRefusesResendAndAppliesNewWrites(t *testing.T) {
 	expectNewBalance(t, kv, client.AddRequest{Key: deposit.Key, Delta: 1}, 101)
 	requireNoError(t, restored.runCommand("add", deposit.Key, "1"))
 	expectNewBalance(t, kv, client.AddRequest{Key: deposit.Key, Delta: 1, RequestID: kv.NewRequestID()}, 103)
+}
+
+// A backup job can keep the earlier command after the nodes are upgraded.
+func TestBackupByReleasedCommandRefusesNoNewWrite(t *testing.T) {
+	old := startCluster(t, 5, 5)
+	old.getReleasedBuild() // the build must not use up the lead
+	deposit := old.depositFromFastClock(50 * time.Second)
+	directory := filepath.Join(old.directory, "backup")
+	output, exitCode := old.runReleasedCommand("backup", directory, "--endpoints", old.Endpoints[0])
+	if exitCode != 0 {
+		t.Fatalf("the backup has the exit code %d: %s", exitCode, output)
+	}
+
+	restored := old.startRestoreTarget(old.Nodes...)
+	output, exitCode = restored.runBinary("restore", directory, "--endpoints", restored.Endpoints[0])
+	if exitCode != 0 || strings.Contains(output, "refuses") {
+		t.Fatalf("the restore has the exit code %d and printed %q, expected 0 and no note", exitCode, output)
+	}
+	kv := restored.openClient()
+	expectNewBalance(t, kv, client.AddRequest{Key: deposit.Key, Delta: 1}, 101)
+	if _, err := kv.Add(t.Context(), deposit); err != nil && !errors.Is(err, client.ErrFailedPrecondition) {
+		t.Errorf("the resend returned %v, expected its first outcome or %v", err, client.ErrFailedPrecondition)
+	}
+	expectNewBalance(t, kv, client.AddRequest{Key: deposit.Key, Delta: 1}, 102)
 }

@@ -57,7 +57,7 @@ func init() {
 		},
 		{
 			name: "restore_drops_sent_horizon", file: backupHorizons, testName: keptFirstSends,
-			original: "table.sentHorizonMs, horizons.sentMs)", replacement: "table.sentHorizonMs, 0)",
+			original: "table.sentHorizonMs, horizons.SentMs)", replacement: "table.sentHorizonMs, 0)",
 		},
 		{
 			name: "restored_records_lack_timestamps", file: backupHorizons, testName: keptFirstSends,

@@ -1,6 +1,8 @@
 package command
 
 import (
+	"encoding/binary"
+
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/base/protocol"
 )
@@ -9,11 +11,17 @@ import (
 type SetVersionArguments struct {
 	// Version is the protocol version whose rules apply to all later entries.
 	Version protocol.Version
+	// UnixMs is the latest wall time that may be right. It is not encoded unless it is positive.
+	UnixMs int64
 }
 
 // BuildCommand returns the command that carries a.
 func (a SetVersionArguments) BuildCommand() Command {
-	return Command{Kind: SetVersion, Value: []byte{byte(a.Version)}}
+	value := []byte{byte(a.Version)}
+	if a.UnixMs > 0 {
+		value = binary.AppendUvarint(value, uint64(a.UnixMs))
+	}
+	return Command{Kind: SetVersion, Value: value}
 }
 
 // GetSetVersion returns the arguments of a SetVersion, and zeros for another kind.
@@ -25,6 +33,7 @@ func (c *Command) GetSetVersion() SetVersionArguments {
 func decodeSetVersion(value []byte) (SetVersionArguments, error) {
 	reader := codec.NewReader(value)
 	arguments := SetVersionArguments{Version: protocol.Version(reader.Byte())}
+	arguments.UnixMs = readOptionalMs(&reader)
 	if arguments.Version < protocol.Version5 || arguments.Version > protocol.Latest {
 		reader.Fail()
 	}

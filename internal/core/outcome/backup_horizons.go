@@ -19,8 +19,10 @@ type Horizons struct {
 	requests requestHorizon
 	// Version7Ms is above the timestamp of every further UUIDv7, or 0.
 	Version7Ms int64
-	// sentMs is the horizon of first_sent_at. latestSentMs is the highest timestamp among the backup's records, which lack their own.
-	sentMs, latestSentMs int64
+	// SentMs is the horizon of first_sent_at.
+	SentMs int64
+	// latestSentMs is the highest timestamp among the backup's records, which lack their own.
+	latestSentMs int64
 }
 
 // BuildHorizons returns the horizons of a backup that has IterateRequestOutcomes(fromMs).
@@ -29,7 +31,7 @@ func (s *View) BuildHorizons(fromMs int64, unsettled []Digest) Horizons {
 	horizons := Horizons{
 		requests:     s.requestHorizon,
 		Version7Ms:   s.version7HorizonMs,
-		sentMs:       s.generations.sentHorizonMs,
+		SentMs:       s.generations.sentHorizonMs,
 		latestSentMs: s.generations.findLatestSentMs(),
 	}
 	// Up to protocol version 4, a restore could ignore future request IDs, and only stop their cancellation.
@@ -52,7 +54,7 @@ func (s *View) BuildHorizons(fromMs int64, unsettled []Digest) Horizons {
 func (h *Horizons) Merge(other Horizons, nowMs int64) {
 	h.requests.merge(other.requests, nowMs)
 	h.Version7Ms = max(h.Version7Ms, other.Version7Ms)
-	h.sentMs = max(h.sentMs, other.sentMs)
+	h.SentMs = max(h.SentMs, other.SentMs)
 	h.latestSentMs = max(h.latestSentMs, other.latestSentMs)
 }
 
@@ -68,7 +70,7 @@ func (h *Horizons) FindAdmittedMs(nowMs int64) int64 {
 
 // AppendTo appends the encoding of h, which is never empty.
 func (h *Horizons) AppendTo(dst []byte) []byte {
-	for _, field := range [...]int64{h.Version7Ms, h.sentMs, h.latestSentMs, h.requests.horizonMs} {
+	for _, field := range [...]int64{h.Version7Ms, h.SentMs, h.latestSentMs, h.requests.horizonMs} {
 		dst = binary.AppendVarint(dst, field)
 	}
 	for _, gap := range h.requests.horizonGaps {
@@ -80,7 +82,7 @@ func (h *Horizons) AppendTo(dst []byte) []byte {
 // DecodeHorizons parses what Horizons.AppendTo wrote.
 func DecodeHorizons(encoded []byte) (Horizons, error) {
 	fields := codec.NewReader(encoded)
-	horizons := Horizons{Version7Ms: fields.Varint(), sentMs: fields.Varint(), latestSentMs: fields.Varint()}
+	horizons := Horizons{Version7Ms: fields.Varint(), SentMs: fields.Varint(), latestSentMs: fields.Varint()}
 	horizons.requests.horizonMs = fields.Varint()
 	horizons.requests.readHorizonGaps(&fields)
 	return horizons, fields.Finish()
@@ -95,7 +97,7 @@ func (s *State) RestoreHorizons(step *command.RestoreArguments) bool {
 	s.merge(horizons.requests, step.HorizonMs)
 	s.version7HorizonMs = max(s.version7HorizonMs, horizons.Version7Ms, 1)
 	table := &s.idempotency
-	table.sentHorizonMs = max(table.sentHorizonMs, horizons.sentMs)
+	table.sentHorizonMs = max(table.sentHorizonMs, horizons.SentMs)
 	// findRestoredGeneration copies this to the generations that it creates later.
 	table.unsealed.latestMs = max(table.unsealed.latestMs, horizons.latestSentMs)
 	for index := range table.seals {

@@ -8,7 +8,7 @@ package outcome
 // Clocks only decide when a generation expires, so a wrong one costs memory or an explicit refusal.
 //
 // An idempotency key that was written without first_sent_at is undated. Its resend cannot be told from a new write
-// once it is forgotten. Only a Resolve or a closing that names a time for it depends on a clock: see horizonMs.
+// once it is forgotten. Only a request that names a time for it depends on a clock: see horizonMs and retireGeneration.
 
 import (
 	"cmp"
@@ -80,9 +80,14 @@ func (h *sentHorizon) isDeferred(generation uint16) bool {
 
 // retireGeneration handles the end of the retention of seal, the oldest one, on the shard's clock.
 // limitMs is the wall time less the retention.
-func (g *generations) retireGeneration(seal generationSeal, limitMs int64) {
+func (g *generations) retireGeneration(seal generationSeal, advance *command.AdvanceArguments, limitMs int64) {
 	// A caller may name any time up to the arrival of its write, even one that the write itself did not carry.
-	g.sentHorizonMs = max(g.sentHorizonMs, min(seal.unixMs, limitMs))
+	arrivalMs := min(seal.unixMs, limitMs)
+	if !seal.sent.isDated && advance.UnixMs != 0 {
+		// A restored seal has no wall time. As for a Resolve, the caller's clock may have been ahead.
+		arrivalMs = ComputeIdempotencyHorizonMs(cmp.Or(arrivalMs, limitMs), advance.RetentionMs)
+	}
+	g.sentHorizonMs = max(g.sentHorizonMs, arrivalMs)
 	if seal.sent.latestMs != 0 {
 		number := g.current - uint16(len(g.seals))
 		g.deferred = append(slices.Clip(g.deferred), deferredGeneration{number, seal.sent.latestMs})
@@ -109,7 +114,7 @@ func (g *generations) expireGenerations(advance *command.AdvanceArguments, clock
 	limitMs := cmp.Or(advance.UnixMs, advance.GetWallTime().UnixMs) - advance.RetentionMs
 	for clockMs >= g.getExpiryDeadlineMs(advance.RetentionMs) {
 		seal := g.seals[0]
-		g.retireGeneration(seal, limitMs)
+		g.retireGeneration(seal, advance, limitMs)
 		if !seal.sent.isDated {
 			g.horizonMs = max(g.horizonMs, ComputeIdempotencyHorizonMs(seal.unixMs, advance.RetentionMs))
 			g.isHorizonOpen = true

@@ -37,9 +37,12 @@ func (s *State) DropLegacyRules() {
 }
 
 // ConvertToVersion5 follows DropLegacyRules when the shard applies its SetVersion.
-func (s *State) ConvertToVersion5(command.SetVersionArguments) {
+func (s *State) ConvertToVersion5(arguments command.SetVersionArguments) {
 	s.SuspectUnkeyedRecords()
 	s.boundUndatedHolds()
+	// The keys that are already forgotten can be resent with a first_sent_at from now on. All were sent before
+	// this entry, so a horizon that wrong clocks or a restore have put in the future need refuse no new write.
+	s.idempotency.sentHorizonMs = min(s.idempotency.horizonMs, arguments.UnixMs)
 }
 
 // SuspectUnkeyedRecords makes every later write look up its unkeyed identity too, unless the shard has no record.

@@ -25,7 +25,7 @@ func (s *Shard) getVersion() protocol.Version { return s.machine.getStore().GetV
 // proposeVersion logs a SetVersion if this replica leads and one is due.
 func (s *Shard) proposeVersion() {
 	if s.IsLeader() && s.getVersion() < s.env.ProtocolVersion && s.replica.CanPropose() && !s.hasUnappliedVersion() {
-		entry := command.SetVersionArguments{Version: s.env.ProtocolVersion}.BuildCommand()
+		entry := command.SetVersionArguments{Version: s.env.ProtocolVersion, UnixMs: s.env.Host.ReadWallTime().LatestMs}.BuildCommand()
 		s.versionEntry.index = s.replica.Propose(entry.AppendTo(nil))
 	}
 }

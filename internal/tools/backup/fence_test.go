@@ -40,3 +40,14 @@ func TestRestoreNamesFutureRequestIDsOfOldBackup(t *testing.T) {
 		t.Errorf("the note is %q, expected it to name the UUID version and the date", note)
 	}
 }
+
+func TestRestoreKeepsIdempotencyHorizonOfOldBackup(t *testing.T) {
+	now := time.Now()
+	for age, expected := range map[time.Duration]time.Time{time.Hour: now.Add(-time.Hour), -time.Hour: now} {
+		manifest := &Manifest{Shards: []ShardFile{{}, {IdempotencyHorizonMs: now.Add(-age).UnixMilli()}}}
+		horizons := (&Backup{Manifest: manifest, shards: make([]verifiedShard, 2)}).mergeHorizons(now)
+		if horizons.SentMs != expected.UnixMilli() {
+			t.Errorf("a horizon of age %v gives SentMs %d, expected %d", age, horizons.SentMs, expected.UnixMilli())
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package mutation
+
+func init() {
+	const (
+		sentHorizon = "core/outcome/sent_horizon.go"
+		conversion  = "core/outcome/version.go"
+		beforeRaise = "TestKeyForgottenBeforeVersion5IsRefusedWithFirstSend"
+	)
+	mutants = append(mutants, mutant{
+		name: "raise_drops_idempotency_horizon", file: conversion, testPackage: "core/outcome", testName: beforeRaise,
+		original: "min(s.idempotency.horizonMs, arguments.UnixMs)", replacement: "0",
+	}, mutant{
+		name: "raise_keeps_future_horizon", file: conversion, testPackage: "core/outcome", testName: beforeRaise,
+		original: "min(s.idempotency.horizonMs, arguments.UnixMs)", replacement: "s.idempotency.horizonMs",
+	}, mutant{
+		name: "raise_has_no_wall_time", file: "core/shard/version.go", testPackage: "core/engine", testName: "TestRaiseKeepsHorizonOfForgottenKeys",
+		original: "UnixMs: s.env.Host.ReadWallTime().LatestMs", replacement: "UnixMs: 0",
+	}, mutant{
+		name: "restored_seal_raises_no_horizon", file: sentHorizon,
+		testPackage: "core/outcome", testName: "TestUndatedKeyForgottenAfterRestoreIsRefusedWithFirstSend",
+		original: "cmp.Or(arrivalMs, limitMs)", replacement: "arrivalMs",
+	}, mutant{
+		name: "undated_horizon_omits_clock_lead", file: sentHorizon,
+		testPackage: "core/outcome", testName: "TestUndatedKeyIsRefusedWithFirstSendOfFastClock",
+		original: "limitMs), advance.RetentionMs)", replacement: "limitMs), 0)",
+	}, mutant{
+		name: "leader_expires_restored_keys", file: "core/shard/write.go",
+		testPackage: "core/engine", testName: "TestLeaderAdmitsRestoredKeyWithExpiredRequestID",
+		original: "IsExpired(body) && !isPartOfRestore(body)", replacement: "IsExpired(body)",
+	}, mutant{
+		name: "restore_may_ignore_request_ids", file: "core/shard/restoring.go",
+		testPackage: "core/engine", testName: "TestLeaderRefusesRestoreThatIgnoresRequestIDs",
+		original: "s.env.ProtocolVersion >= protocol.Version5 && (", replacement: "s.env.ProtocolVersion > protocol.Latest && (",
+	})
+}
