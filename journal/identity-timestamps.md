@@ -26,6 +26,18 @@ A dated write costs 8 bytes more in the log: 2 for the long header and 6 for the
 **Backups** have the horizon and the latest timestamp of each shard, and no timestamp per record. Every restored generation gets that latest one, so once a cluster has dated writes, its restored keys stay until one retention after the backup.
 The `restore` of `ef65440` sends neither. A shard then refuses every first send up to 10 minutes after the restore.
 
+**Found by an independent test.** Real processes with a retention of 4 s ran random resends, Resolves and closings through an upgrade and restores. Writes that were dated from their first send had no wrong answer.
+But version 4 refuses `first_sent_at`, so a write from before the raise gets it only in its resend, and those applied again: 2 of 887 writes after the raise, and 42 of 605 after the restore of an old backup. `Resolve` was right, since it also reads the old horizon.
+
+| Cause | Fix |
+|---|---|
+| The raise, and the restore of an old backup, started the horizon at 0 | It starts at the old horizon, but not after the raise or the restore. Without that limit, a horizon that wrong clocks had put in the future would refuse every dated write, so `SetVersion` has the time |
+| A restored generation has no wall time, and raised nothing when it expired | It counts as sealed one retention before its expiry, if the clocks agree |
+| The horizon of an undated generation ended at its seal, so a caller's clock that was slightly ahead passed it | It has the allowance of a `Resolve` |
+| The `backup` of `ef65440` asks only for the outcomes that are 10 minutes ahead. After one client that was 30 s fast, the restored cluster refused every request ID until then | A shard of version 5 gives that command the outcomes from its start |
+| That also stalled the restore: the store exempts its writes from the expiry, but the leader refused them first | The leader exempts them too |
+| The `restore` of `ef65440` still has `--ignore-future-request-ids` (found by reading) | The leader refuses the two steps that only this flag sends |
+
 **Checks.** `TestNoScheduleOfClocksAppliesTwiceOrCancelsFalsely` runs 300 seeded schedules of resends, closings, wrong clocks, reloads and restores. Simulator runs without payments have a retention of 1 s and resend dated writes after it. Eight mutants cover the rules above.
 
 **Open.** A write without `first_sent_at` still counts as new after the retention. Requiring the field would break every program that uses idempotency keys, so that check is written and switched off until the retention can be unlimited.

@@ -55,10 +55,10 @@ func TestRestoreOfReleasedBackupRefusesResendAndAppliesNewWrites(t *testing.T) {
 // A backup job can keep the earlier command after the nodes are upgraded.
 func TestBackupByReleasedCommandRefusesNoNewWrite(t *testing.T) {
 	old := startCluster(t, 5, 5)
-	old.getReleasedBuild() // the build must not use up the lead
+	releasedPath := old.getReleasedBuild().binaryPath // the build must not use up the lead
 	deposit := old.depositFromFastClock(50 * time.Second)
 	directory := filepath.Join(old.directory, "backup")
-	output, exitCode := old.runReleasedCommand("backup", directory, "--endpoints", old.Endpoints[0])
+	output, exitCode := old.runExecutable(releasedPath, "backup", directory, "--endpoints", old.Endpoints[0])
 	if exitCode != 0 {
 		t.Fatalf("the backup has the exit code %d: %s", exitCode, output)
 	}
