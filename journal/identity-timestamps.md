@@ -36,6 +36,7 @@ But version 4 refuses `first_sent_at`, so a write from before the raise gets it 
 | The horizon of an undated generation ended at its seal, so a caller's clock that was slightly ahead passed it | It has the allowance of a `Resolve` |
 | The `backup` of `ef65440` asks only for the outcomes that are 10 minutes ahead. After one client that was 30 s fast, the restored cluster refused every request ID until then | A shard of version 5 gives that command the outcomes from its start |
 | That also stalled the restore: the store exempts its writes from the expiry, but the leader refused them first | The leader exempts them too |
+| After the `restore` of `ef65440`, the horizon was ahead by a quarter of a short retention, and not by the 10 minutes that a `first_sent_at` may be. Such writes applied again, or were `canceled` | It is 10 minutes ahead at any retention |
 | The `restore` of `ef65440` still has `--ignore-future-request-ids` (found by reading) | The leader refuses the two steps that only this flag sends |
 
 **Checks.** `TestNoScheduleOfClocksAppliesTwiceOrCancelsFalsely` runs 300 seeded schedules of resends, closings, wrong clocks, reloads and restores. Simulator runs without payments have a retention of 1 s and resend dated writes after it. Eight mutants cover the rules above.

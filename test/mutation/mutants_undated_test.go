@@ -24,6 +24,10 @@ func init() {
 		testPackage: "core/outcome", testName: "TestUndatedKeyIsRefusedWithFirstSendOfFastClock",
 		original: "limitMs), advance.RetentionMs)", replacement: "limitMs), 0)",
 	}, mutant{
+		name: "old_restore_admits_future_first_sends", file: "core/outcome/backup_horizons.go",
+		testPackage: "core/outcome", testName: "TestRestoreWithoutHorizonsRefusesEarlierFirstSends",
+		original: "s.idempotency.horizonMs, s.lostHorizonMs)", replacement: "s.idempotency.horizonMs)",
+	}, mutant{
 		name: "leader_expires_restored_keys", file: "core/shard/write.go",
 		testPackage: "core/engine", testName: "TestLeaderAdmitsRestoredKeyWithExpiredRequestID",
 		original: "IsExpired(body) && !isPartOfRestore(body)", replacement: "IsExpired(body)",

@@ -107,10 +107,10 @@ func (s *State) RestoreHorizons(step *command.RestoreArguments) bool {
 }
 
 // FinishRestore follows the last step of a restore. The tool of commit ef65440 sends no Horizons, so the shard
-// then assumes that every first_sent_at up to the restore may be forgotten.
+// then assumes that every first_sent_at that the old cluster could admit until the restore may be forgotten.
 func (s *State) FinishRestore() {
 	if s.legacy == nil && s.version7HorizonMs == 0 {
-		s.idempotency.sentHorizonMs = max(s.idempotency.sentHorizonMs, s.idempotency.horizonMs)
+		s.idempotency.sentHorizonMs = max(s.idempotency.sentHorizonMs, s.idempotency.horizonMs, s.lostHorizonMs)
 	}
 }
 

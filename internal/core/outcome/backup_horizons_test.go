@@ -100,6 +100,11 @@ func TestRestoreWithoutHorizonsRefusesEarlierFirstSends(t *testing.T) {
 	forgotten := buildDated("forgotten", c.getTimeMs(), kvtest.BuildAdd("a", -1))
 	c.ExpectOutcome(forgotten, "applied")
 	c.passTime(kvtest.RetentionMs)
-	c.RestoreInto(1, command.RestoreArguments{Step: command.RestoreHorizons, BackupID: 1, HorizonMs: c.getTimeMs()}.BuildCommand())
+	future := buildDated("future", c.getTimeMs()+command.MaxRequestIDLead.Milliseconds()-1, kvtest.BuildAdd("a", -1))
+	c.ExpectOutcome(future, "applied")
+	step := command.RestoreArguments{Step: command.RestoreHorizons, BackupID: 1, HorizonMs: c.getTimeMs(), RetentionMs: kvtest.RetentionMs}
+	c.RestoreInto(1, step.BuildCommand())
 	c.ExpectOutcome(forgotten, "expired")
+	c.passTime(kvtest.RetentionMs)
+	c.ExpectOutcome(future, "expired")
 }
