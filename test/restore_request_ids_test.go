@@ -57,6 +57,8 @@ func TestBackupByReleasedCommandRefusesNoNewWrite(t *testing.T) {
 	old := startCluster(t, 5, 5)
 	releasedPath := old.getReleasedBuild().binaryPath // the build must not use up the lead
 	deposit := old.depositFromFastClock(50 * time.Second)
+	// A horizon keeps no gap of under a minute, so it would cover the time between the two writes.
+	expectNewBalance(t, old.openClient(), client.AddRequest{Key: "account/1", Delta: 0}, 100)
 	directory := filepath.Join(old.directory, "backup")
 	output, exitCode := old.runExecutable(releasedPath, "backup", directory, "--endpoints", old.Endpoints[0])
 	if exitCode != 0 {
