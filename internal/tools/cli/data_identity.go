@@ -97,6 +97,10 @@ func addHoldIdentityFlags(command *cobra.Command) *writeFlags {
 
 // readIdentity generates a request ID if neither flag is given.
 func (f *writeFlags) readIdentity(command *cobra.Command) (id writeIdentity, err error) {
+	// The client would take this time for an absent one, and the write would silently be undated.
+	if command.Flags().Changed("first-sent-at") && f.firstSentAt.IsZero() && !f.namesEarlierWrite {
+		return id, newUsageError("--first-sent-at is %s, expected the time of the write's first send", f.firstSentAt.Format(time.RFC3339))
+	}
 	switch {
 	case command.Flags().Changed("request-id"):
 		id.RequestID, err = client.ParseRequestID(f.requestID)

@@ -37,6 +37,7 @@ func TestForgottenWriteIsRefusedThroughEachInterface(t *testing.T) {
 		runCommand(t, exitSuccess, arguments...)
 		commands = append(commands, arguments)
 	}
+	runCommand(t, exitUsage, "add", "payer", "-1", "--idempotency-key", "unset", "--first-sent-at", time.Time{}.Format(time.RFC3339))
 	debit := client.AddRequest{Key: "payer", Delta: -1, IdempotencyKey: "debit", FirstSentAt: readClock()}
 	_, err := store.Add(t.Context(), debit)
 	for deadline := time.Now().Add(time.Minute); err == nil && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
