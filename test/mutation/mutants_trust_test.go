@@ -48,7 +48,7 @@ func init() {
 		{
 			name: "trusted_voter_is_observed_in_simulator", file: "core/replica/observation.go",
 			original: observability, replacement: "return isUnverified",
-			testPackage: "testsupport/sim", testName: "TestTrustSeeds",
+			testPackage: "testsupport/sim", testName: "TestTrustSeedsThatDependOnObservation",
 		},
 		{
 			name: "earlier_release_observes_trusted_voter", file: "core/replica/follower.go",
