@@ -123,3 +123,8 @@ func (l *releasedLoad) stop() int64 {
 	requireNoError(l.cluster.t, l.err)
 	return l.balance.Load()
 }
+
+// acceptReleasedAPI makes a new cluster accept the forms that the released client sends, as an upgraded one does.
+func (c *testCluster) acceptReleasedAPI() {
+	requireNoError(c.t, c.runCommand("settings", "set", "api_version=4"))
+}

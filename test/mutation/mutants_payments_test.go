@@ -37,7 +37,7 @@ func init() {
 		{
 			name: "refusal_reported_before_refund", file: "core/shard/delivery.go",
 			original:    "case s.canProposeChange():\n\t\ts.proposeRefund(sent)",
-			replacement: "default:\n\t\ts.answerWaiters(sent, func(_ kv.Relation, answer *command.Result) { *answer = command.Result{Status: result.status, Reason: result.reason} })",
+			replacement: "default:\n\t\ts.answerWaiters(sent, func(_ payment.Relation, answer *command.Result) { *answer = command.Result{Status: result.status, Reason: result.reason} })",
 			testPackage: "core/engine", testName: "TestRefusalIsAnsweredAfterRefund",
 		},
 		{
