@@ -159,6 +159,11 @@ func (r *Core) applyHints(op *operation, answered *attempt, result *command.Resu
 		shardRoute.leaderConfirmedAt = max(shardRoute.leaderConfirmedAt, answered.sentAt)
 		return false
 	}
+	// A busy leader misses probes too, and moving all its writes to the successor and back would add to its load.
+	// So only op goes there, and the successor's answer changes the leader after a takeover.
+	if isRedirectToSuccessor(result) && source != shardRoute.leader && shardRoute.leader.unreachableSince.Load() == 0 {
+		return false
+	}
 	named := r.GetSession(hint)
 	// A lagging follower may still name a failed leader after its successor is known. But a presumed
 	// leader that refuses may be a follower which, like this router, is cut off from the named one.
@@ -167,6 +172,11 @@ func (r *Core) applyHints(op *operation, answered *attempt, result *command.Resu
 	}
 	shardRoute.setLeader(named, answered.sentAt, now)
 	return true
+}
+
+// isRedirectToSuccessor reports that result comes from a follower whose probe of the leader is late.
+func isRedirectToSuccessor(result *command.Result) bool {
+	return result.Status == command.StatusRedirect && result.Leader == result.Successor
 }
 
 func (r *route) setLeader(leader *Session, confirmedAt, now time.Duration) {

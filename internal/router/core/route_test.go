@@ -27,3 +27,43 @@ func TestFormerMembersDoNotKeepAReadFromSlowMembers(t *testing.T) {
 	}
 	f.expectNotFound()
 }
+
+func TestRedirectToSuccessorMovesWritesOnlyAfterATakeover(t *testing.T) {
+	const writeCount = 100
+	f, completedCount := newFixture(t), 0
+	leader, successor := f.links[0], f.links[len(f.links)-1]
+	leaderID, successorID := leader.conn.session.id, successor.conn.session.id
+	for _, follower := range f.links {
+		follower.answer = answerWith(command.Result{Status: command.StatusRedirect, Leader: successorID, Successor: successorID})
+	}
+	leader.answer = func(*command.SessionRequest) *command.Result { return nil }
+	var queuedIDs []uint64
+	successor.answer = func(request *command.SessionRequest) *command.Result {
+		queuedIDs = append(queuedIDs, request.ID)
+		return nil
+	}
+	for range writeCount {
+		f.core.Submit(testShard, buildTransfer(), Options{Timeout: 5 * time.Second}, f.now, func(result *command.Result) {
+			if result.Status == command.StatusOK {
+				completedCount++
+			}
+		})
+	}
+	f.runFor(100 * time.Millisecond)
+	actual := f.core.GetLeader(testShard)
+	if actual != leaderID || successor.requestCount == 0 || successor.requestCount > writeCount/2 {
+		t.Fatalf("before the takeover, the leader is %d and the successor has %d requests; expected %d, and 1 to %d requests",
+			actual, successor.requestCount, leaderID, writeCount/2)
+	}
+	successor.answer = answerWith(command.Result{Status: command.StatusOK})
+	for _, id := range queuedIDs {
+		frame := command.AppendSessionResponse(nil, id, &command.Result{Status: command.StatusOK})
+		successor.responses = append(successor.responses, delayedResponse{f.now, frame})
+	}
+	f.runFor(5 * successor.latency)
+	actual = f.core.GetLeader(testShard)
+	if actual != successorID || completedCount != writeCount {
+		t.Errorf("after the takeover, the leader is %d and %d writes are complete; expected %d and %d",
+			actual, completedCount, successorID, writeCount)
+	}
+}

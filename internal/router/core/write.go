@@ -100,11 +100,16 @@ func (r *Core) noteSuccessor(op *operation, answered *attempt, result *command.R
 	if result.Successor == 0 || answered.role.isRelayed() {
 		return
 	}
-	if shardRoute.successor == nil || shardRoute.successor.id != result.Successor {
+	isNewSuccessor := shardRoute.successor == nil || shardRoute.successor.id != result.Successor
+	if isNewSuccessor {
 		shardRoute.successor = r.GetSession(result.Successor)
 	}
 	switch {
-	case op.isRead || result.Status != command.StatusRedirect || result.Leader != shardRoute.leader.id:
+	case op.isRead || result.Status != command.StatusRedirect:
+	case result.Leader != shardRoute.leader.id:
+		if isNewSuccessor && isRedirectToSuccessor(result) {
+			shardRoute.nextDiscoveryAt = 0
+		}
 	case source == shardRoute.successor:
 		shardRoute.leaderVerifiedAt = max(shardRoute.leaderVerifiedAt, answered.sentAt)
 	case op.sendCount < maxEagerDiscoveries:
