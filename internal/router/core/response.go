@@ -87,7 +87,10 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 				earlier.conn.readLatency.add(now - earlier.sentAt)
 			}
 		}
-		if answered.role == roleDetour {
+		switch answered.role {
+		case roleRelay:
+			shardRoute.nextRelayAt = 0
+		case roleDetour:
 			shardRoute.detour.answeredAt = now
 		}
 		if op.responder != nil {

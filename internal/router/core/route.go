@@ -44,6 +44,8 @@ type route struct {
 	successor        *Session
 	leaderVerifiedAt time.Duration
 	nextDiscoveryAt  time.Duration
+	// nextRelayAt paces the relays around a leader that is silent but not yet unresponsive.
+	nextRelayAt time.Duration
 
 	routeAdmission
 

@@ -67,3 +67,36 @@ func TestRedirectToSuccessorMovesWritesOnlyAfterATakeover(t *testing.T) {
 			actual, completedCount, successorID, writeCount)
 	}
 }
+
+func TestWritesAreRelayedAroundABrieflySilentLeaderOnlyOnceARelayIsAnswered(t *testing.T) {
+	const writeCount, silence = 200, minUnresponsiveSilence * 3 / 4
+	for _, isRelayAnswered := range []bool{false, true} {
+		f, relayCount := newFixture(t), 0
+		leader := f.links[0]
+		redirect := command.Result{Status: command.StatusRedirect, Leader: leader.conn.session.id, Successor: f.links[1].conn.session.id}
+		leader.latency = time.Hour
+		for _, follower := range f.links[1:] {
+			follower.answer = func(request *command.SessionRequest) *command.Result {
+				if request.Flags&command.SessionRelay == 0 {
+					return &redirect
+				}
+				relayCount++
+				if !isRelayAnswered {
+					return nil
+				}
+				return &command.Result{Status: command.StatusOK}
+			}
+		}
+		for range writeCount {
+			f.submitRequest(buildTransfer(), Options{Timeout: 5 * time.Second, CanRelay: true})
+		}
+		f.runFor(silence)
+		minCount, maxCount := maxRelayBurst, maxRelayBurst+int(silence/minDiscoveryInterval)
+		if isRelayAnswered {
+			minCount, maxCount = writeCount, writeCount
+		}
+		if relayCount < minCount || relayCount > maxCount {
+			t.Errorf("with isRelayAnswered %t, %d writes were relayed; expected %d to %d", isRelayAnswered, relayCount, minCount, maxCount)
+		}
+	}
+}

@@ -10,8 +10,13 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 )
 
-// maxEagerDiscoveries bounds the attempts of a write that follow successor hints without a pause.
-const maxEagerDiscoveries = 4
+const (
+	// maxEagerDiscoveries bounds the attempts of a write that follow successor hints without a pause.
+	maxEagerDiscoveries = 4
+	// A busy leader is briefly silent too, and relays of all its writes would add to its load. So until it is
+	// unresponsive, relays beyond maxRelayBurst need minDiscoveryInterval each, or a definite answer to a relay.
+	maxRelayBurst = 16
+)
 
 // advanceReplicaAttempts sends op to the leader if it can, and otherwise, or when the
 // leader is overdue, asks another replica. It returns the next wake time.
@@ -48,8 +53,11 @@ func (p *partition) advanceReplicaAttempts(op *operation, now time.Duration) tim
 	}
 
 	// Any other relay may be cut off from the leader too, and would keep the write for its whole timeout.
-	if op.shouldRelay(conn, now) {
+	if op.shouldRelay(conn, now) && (!isReachable || now >= shardRoute.nextRelayAt) {
 		if relay := op.selectFollower(shardRoute.leaderConfirmedBy, now); relay != nil && p.sendCopy(op, relay, roleRelay, now) {
+			if isReachable {
+				shardRoute.nextRelayAt = max(shardRoute.nextRelayAt, now-maxRelayBurst*minDiscoveryInterval) + minDiscoveryInterval
+			}
 			return op.getPollTime(now)
 		}
 	}
