@@ -9,6 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -52,6 +56,8 @@ type Node struct {
 	SessionCount atomic.Int64
 	// IsSilent discards all requests, pings included, like a network partition.
 	IsSilent atomic.Bool
+	// ClockOffsetMs is how far the time that GetNodeInfo reports is ahead of this machine's.
+	ClockOffsetMs atomic.Int64
 
 	name    string
 	cluster *Cluster
@@ -101,6 +107,11 @@ func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	own := identity.Identity{ClusterID: identity.ClusterID(n.cluster.GetMap().ClusterID), NodeName: n.name}
+	if request.URL.Path == wqkvv1connect.AdminGetNodeInfoProcedure {
+		own.SetHeader(writer.Header())
+		connect.NewUnaryHandlerSimple(request.URL.Path, n.getNodeInfo).ServeHTTP(writer, request)
+		return
+	}
 	conn, err := transport.Accept(writer, request, own.SetHeader(http.Header{}))
 	if err != nil {
 		return
@@ -124,6 +135,10 @@ func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 			n.sendFrame(conn, responses)
 		}
 	}
+}
+
+func (n *Node) getNodeInfo(context.Context, *wqkvv1.GetNodeInfoRequest) (*wqkvv1.NodeInfo, error) {
+	return &wqkvv1.NodeInfo{UnixMs: time.Now().UnixMilli() + n.ClockOffsetMs.Load()}, nil
 }
 
 func (n *Node) handleFrame(conn *transport.Conn, frame, responses []byte) []byte {
