@@ -30,8 +30,8 @@ type routeSearch struct {
 	unprobed []*Session
 }
 
-// A probe's wire ID is its shard plus one, which is neither pingID nor an attemptID of any generation.
-func buildProbeID(shard quorum.ShardID) uint64 { return uint64(shard) + 1 }
+// BuildProbeID returns the wire ID of a probe: its shard plus one, which is neither pingID nor an attemptID of any generation.
+func BuildProbeID(shard quorum.ShardID) uint64 { return uint64(shard) + 1 }
 
 // needsSearch reports whether the shard of op has been without an answer for too long. Replicas that
 // refuse only delay the search, because they may have been removed without their knowledge.
@@ -70,7 +70,7 @@ func (r *Core) advanceSearch(shardRoute *route, now time.Duration) {
 	r.nextProbeAt.Store(max(r.nextProbeAt.Load(), now-maxProbeCredit) + time.Duration(addedCount)*probeInterval)
 	search.unprobed = slices.DeleteFunc(search.unprobed, func(target *Session) bool {
 		conn := target.getConnection(now)
-		return conn != nil && conn.enqueue(&command.SessionRequest{ID: buildProbeID(shardRoute.shard), Shard: shardRoute.shard, Body: probeBody})
+		return conn != nil && conn.enqueue(&command.SessionRequest{ID: BuildProbeID(shardRoute.shard), Shard: shardRoute.shard, Body: probeBody})
 	})
 }
 
@@ -79,7 +79,7 @@ func (r *Core) handleProbeResponse(source *Session, probeID uint64, result *comm
 	if !isFromReplica(result) {
 		return
 	}
-	shard := probeID - buildProbeID(0)
+	shard := probeID - BuildProbeID(0)
 	p := &r.partitions[shard%partitionCount]
 	p.mutex.Lock()
 	defer p.unlockAndComplete()

@@ -24,7 +24,7 @@ func (o *operation) addAttemptBalance(delta int) {
 
 // handleAnswer checks a response against the committed log.
 func (c *cluster) handleAnswer(responder *process, answered *attempt, result *command.Result) {
-	if c.isOracleOff || answered.operation.command.Kind == command.Scan { // a router discards the rows of its probe
+	if c.isOracleOff || answered.isRouteProbe {
 		answered.onAnswer(result)
 		return
 	}

@@ -75,6 +75,8 @@ type attempt struct {
 	// oldestState is the index in key.states of the last state committed before the Submit.
 	oldestState int
 	onAnswer    func(*command.Result)
+	// isRouteProbe marks a router's search for a replica. No caller gets its rows, so the oracle does not check them.
+	isRouteProbe bool
 }
 
 func (c *cluster) takeTimestamp() int64 {

@@ -112,9 +112,9 @@ func (l *routerLink) receiveRequests(frame []byte) {
 		} else {
 			c.nodeRequestCount++
 		}
-		if command.PeekKind(request.Body) == command.Scan {
+		if command.PeekKind(request.Body) == command.Scan && request.ID == core.BuildProbeID(request.Shard) {
 			probe := &operation{key: &key{shard: c.shards[request.Shard]}, command: command.Command{Kind: command.Scan}, body: request.Body}
-			p.submit(&attempt{operation: probe, client: l.router.id, onAnswer: respond})
+			p.submit(&attempt{operation: probe, client: l.router.id, onAnswer: respond, isRouteProbe: true})
 			continue
 		}
 		sent := c.findRoutedOperation(request.Body)
