@@ -25,3 +25,4 @@ A longer one fails it with the cause, before any key is written, and a repeat wi
 **A replaced test.** `TestRestoreRuns/clock offset` imitated a slow operator's clock by a fence 5 minutes ahead of the nodes, and expected the refusals that are this bug. It now expects that fence to be refused, and the restore to resume.
 Its other claim, that the rows pass such a fence, is in `TestRowsHaveRequestIDsOfTheClusterTime`, which fails if either the first attempt or a retry takes this machine's time.
 Its reviewer found that the pair missed a `Restore` that drops the offset after the fence, which `TestRestoredRowsPassAFenceAheadOfThisMachine` now catches.
+No test failed if a command discarded the measured offset. That test now runs the `restore` command, `TestBackupIsDatedByTheClocksOfTheNodes` covers `backup`, and each has a mutant.

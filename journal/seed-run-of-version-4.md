@@ -84,7 +84,20 @@ not the weight of an iteration. So a node admits 2,500 queued and 1,000 pending 
 The direct probes queued behind the writes of the fault phase, and added 100 writes and 900 reads per second until the first of them was answered. No routed call could meet its 1 s before all that had drained.
 
 The check now sends a node its next probe only after the answer to the last. Its timeouts are unchanged, and it has fewer attempts, so a probe that is never answered now fails it.
-With that, dedad21 passes the seed at 19.4 s. `TestLivenessCheckAddsNoBacklog` keeps it.
+With that, dedad21 passes the seed at 19.4 s. `TestLivenessCheckAddsNoBacklog` ran that seed at first. A seed's scenario changes with the simulator, so it now pauses nine nodes and requires exactly one probe for each.
+
+**The old load.** `TestRoutedCallsProgressBesideOpenLoopProbes` keeps it, with nine nodes on one CPU at 300 times the cost, and with the iteration's weight scaled as in `overload.go`. It has no fault phase.
+Without that phase's backlog the old load causes no refusal, so the test also runs two and four times that load, and requires refusals there.
+All 30 routed calls have a definite answer within 310, 350 and 330 ms. That shows no need to change admission control.
+
+## Review of two relaxed checks
+
+The reviewer, a model, wrote neither change.
+
+- **`TestFixedSeeds` no longer requires a transfer refused on a stalled link.** Accepted. `TestLoggedTransferIsRefusedOnStalledLink` requires the same count from the same oracle,
+  and runs the same final checks. It fails if the store debits on a stalled link, which a mutant now shows. The oracle's check of such a debit still runs in every seed.
+- **The oracle exempted every `Scan`.** Accepted for a router's search probe: no caller gets its rows, and it changes only a route. The exemption went by the command's kind,
+  so a later workload of scans would have passed unchecked. It now needs the probe's wire ID. The simulator still checks no rows of a `Scan`.
 
 ## The core of 8d0c555
 
