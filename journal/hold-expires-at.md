@@ -50,6 +50,22 @@ Reading that code showed an early expiry, which a scripted test confirmed: a res
 - The simulator's first check compared the time at which it saw a `Capture` in a log. One of 1,500 seeds failed by 107 ms, since that time is only an upper bound on the proposal's. It now uses the previous `Advance`.
 - Margins for a backup of format 4 first used the wall clocks always. A salvage beside one fast clock then refused a timely `Capture`, which version 4 admits. They are again limited to the drift where monotonic clocks have measured the time.
 
+## Found by the independent test
+
+**A late `Capture` beside right clocks.** All clocks are fast by x when a hold of 30 s opens, and are corrected. A power loss of x follows. The hold was captured over 20 s late at x = 50 s, and over 90 s late at x = 2 min.
+The check for clocks that were set back sees only x less the outage, so the claim that an error of over a minute refuses every such `Capture` was false too.
+The proof below does not cover this case: the log had the corrected time before the outage, and version 4 used it.
+
+| Option | Verdict |
+|---|---|
+| Lower `expires_at` at each `Advance` that shows a correction | Clocks that are slow for 2 s would shorten every open hold for good, without any outage |
+| Lower it only at an `Advance` that may follow an outage, by the wall time of the previous one | Chosen. It costs one stored integer per shard, and one pass over the holds per outage. Clocks that are slow just before an outage refuse captures early, as at version 4 |
+| Use `Clock.UnixMs` for that wall time | It is the settled time, which ignores a jump for a whole retention |
+| Lower it in a backup too | Slow clocks during a backup would refuse the captures of all restored holds, which is K156 with the other sign. So a restore still assumes clocks that were not fast when the hold opened |
+
+On real processes, holds of `ef65440` kept their deadline through a rolling upgrade, a power loss, backups of formats 4 and 5 by both releases' commands, and two restores in a row.
+Only the `restore` command of `ef65440` admitted a late `Capture`, as documented.
+
 ## What remains
 
 If all machines are off for D and boot with right clocks, or for D + x and boot with clocks that are x slow, all disks, clocks and messages are equal. Only refusing every `Capture` after every power loss is safe in both.

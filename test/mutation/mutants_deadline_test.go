@@ -48,6 +48,16 @@ func init() {
 			testPackage: "core/engine", testName: "TestTwoRightClocksPreventLateCaptureAfterPowerLoss",
 		},
 		{
+			name: "outage_keeps_late_expires_at", file: "core/payment/clock.go",
+			original: "s.correctLateHolds()", replacement: "",
+			testPackage: "core/engine", testName: "TestCorrectionOfFastClocksPreventsLateCaptureAfterPowerLoss",
+		},
+		{
+			name: "checkpoint_forgets_wall_offset", file: "core/payment/view.go",
+			original: "s.clock.wallOffsetMs != 0 &&", replacement: "false &&",
+			testPackage: "core/payment", testName: "TestOnlyOutageLowersExpiresAtAfterClocksAreSetBack",
+		},
+		{
 			name: "checkpoint_forgets_outage", file: "core/payment/view.go",
 			original: "open.epoch != s.clock.epoch", replacement: "false",
 			testPackage: "core/payment", testName: "TestSecondLatestClockCountsOnlyAfterOutage",

@@ -25,6 +25,9 @@ type Clock struct {
 type holdClock struct {
 	logged Clock
 	epoch  clockEpoch
+	// wallOffsetMs converts the shard's clock to the latest wall time that may have been right at the last Advance.
+	// It is 0 if that Advance found no hold, or is from before protocol version 5.
+	wallOffsetMs int64
 	// legacyWallClock is empty from the first Advance of protocol version 5.
 	legacyWallClock wallclock.History
 	// hasLegacyWallClock is false only if that is empty. It keeps a new shard from calling it.
@@ -64,6 +67,11 @@ func (s *State) ApplyAdvance(request *command.AdvanceArguments) {
 		c.hasLegacyWallClock = false
 		if wall.MayFollowGap {
 			c.epoch++
+			s.correctLateHolds()
+		}
+		c.wallOffsetMs = 0
+		if s.HasHolds() {
+			c.wallOffsetMs = wall.UnixMs - request.ClockMs
 		}
 	}
 	c.logged = Clock{Ms: clockMs, Anchor: anchor}

@@ -19,6 +19,8 @@ import (
 const (
 	// maxWallClockLagMs is the difference up to which the clocks of two nodes agree.
 	maxWallClockLagMs = 60_000
+	// maxUncorrectedErrorMs keeps the jitter of clock readings from changing an expires_at.
+	maxUncorrectedErrorMs = 100
 	// overdueTimeoutMs is the timeout with which a backup has a hold that is due.
 	overdueTimeoutMs = 1
 	// overdueExpiresAtMs is before every wall time.
@@ -84,6 +86,23 @@ func (s *State) dateHolds(offsetMs int64) {
 		dated := *open
 		dated.setCaptureLimit(limit, s.clock.epoch)
 		s.holds.replaceHold(open, &dated)
+	}
+}
+
+// correctLateHolds follows an outage, and lowers each expiresAtMs to the end of its timeout by the wall clocks just before that.
+// If those were fast when a hold opened and were corrected since, the outage could hide the error from every later check.
+// Without an outage the shard's clock bounds the Capture, so clocks that are slow for a while shorten no hold.
+func (s *State) correctLateHolds() {
+	if s.clock.wallOffsetMs == 0 {
+		return
+	}
+	for _, open := range s.holds.byDeadline {
+		timeoutEndMs := max(open.deadlineMs+s.clock.wallOffsetMs, overdueExpiresAtMs)
+		if open.expiresAtMs > timeoutEndMs+maxUncorrectedErrorMs {
+			corrected := *open
+			corrected.expiresAtMs = timeoutEndMs
+			s.holds.replaceHold(open, &corrected)
+		}
 	}
 }
 

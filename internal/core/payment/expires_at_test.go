@@ -120,6 +120,18 @@ func TestSecondLatestClockCountsOnlyAfterOutage(t *testing.T) {
 	}
 }
 
+func TestOnlyOutageLowersExpiresAtAfterClocksAreSetBack(t *testing.T) {
+	const correctionMs = 50_000
+	s := openOldHold(t, true)
+	s.advanceClock(command.WallTime{UnixMs: openedAtMs})
+	s.raiseVersion(command.WallTime{UnixMs: openedAtMs + 1})
+	s.advanceClock(command.WallTime{UnixMs: openedAtMs + 2 - correctionMs})
+	s.advanceClock(command.WallTime{UnixMs: openedAtMs + 3 - correctionMs})
+	s.expectCaptureLimit(openedAtMs + holdTimeoutMs)
+	s.advanceClock(command.WallTime{UnixMs: openedAtMs, MayFollowGap: true})
+	s.expectCaptureLimit(openedAtMs + holdTimeoutMs - correctionMs)
+}
+
 // The shard has lost lostMs before it first logged a wall time.
 func TestHoldFromBeforeVersion4ExpiresByItsFirstSend(t *testing.T) {
 	const lostMs = 30_000

@@ -53,6 +53,9 @@ func (s *View) YieldClock(yield stateformat.YieldSection) bool {
 	if logged.Anchor.BootID != 0 && !yield(stateformat.ClockAnchorSection, binary.AppendVarint(logged.Anchor.AppendTo(nil), logged.UnixMs)) {
 		return false
 	}
+	if s.clock.wallOffsetMs != 0 && !yield(stateformat.WallOffsetSection, binary.AppendVarint(nil, s.clock.wallOffsetMs)) {
+		return false
+	}
 	return !s.clock.hasLegacyWallClock || s.clock.legacyWallClock.YieldSections(yield)
 }
 
@@ -96,6 +99,8 @@ func (s *State) LoadSection(tag stateformat.SectionTag, fields *codec.Reader) bo
 	case stateformat.ClockAnchorSection:
 		s.clock.logged.Anchor = command.ReadClockAnchor(fields)
 		s.clock.logged.UnixMs = fields.Varint()
+	case stateformat.WallOffsetSection:
+		s.clock.wallOffsetMs = fields.Varint()
 	case stateformat.WallClockSection:
 		s.clock.legacyWallClock.LoadOffsets(fields)
 		s.clock.hasLegacyWallClock = true

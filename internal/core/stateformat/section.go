@@ -38,6 +38,7 @@ const (
 	VersionSection         SectionTag = 32
 	UnkeyedRecordsSection  SectionTag = 33
 	DatedHoldSection       SectionTag = 36
+	WallOffsetSection      SectionTag = 37
 	SentHorizonSection     SectionTag = 40
 	Version7HorizonSection SectionTag = 41
 )
