@@ -63,6 +63,11 @@ The proof below does not cover this case: the log had the corrected time before 
 | Use `Clock.UnixMs` for that wall time | It is the settled time, which ignores a jump for a whole retention |
 | Lower it in a backup too | Slow clocks during a backup would refuse the captures of all restored holds, which is K156 with the other sign. So a restore still assumes clocks that were not fast when the hold opened |
 
+**A resumed leader used only its own clock.** After all processes pause for over 2 s, every peer's reading is too old, but the leader does not take its own pause for their silence, and proposes at once.
+With one clock of five slow, a scripted leader gave new holds an `expires_at` that was an hour early, for up to 60 ms, and admitted a late `Capture` after a power loss.
+A reading is an offset to the monotonic clock, so a pause does not spoil it: for 2 s after one, the readings from before it still count.
+Making holds wait for a number of readings was the alternative, but no number fits every quorum that can serve. A partition of all nodes showed no such window in 18 timings, nor a pause of only the followers in 6.
+
 On real processes, holds of `ef65440` kept their deadline through a rolling upgrade, a power loss, backups of formats 4 and 5 by both releases' commands, and two restores in a row.
 Only the `restore` command of `ef65440` admitted a late `Capture`, as documented.
 

@@ -58,6 +58,11 @@ func init() {
 			testPackage: "core/payment", testName: "TestOnlyOutageLowersExpiresAtAfterClocksAreSetBack",
 		},
 		{
+			name: "pause_discards_clocks_of_peers", file: "core/engine/clock.go",
+			original: "if now >= r.frozenUntil {", replacement: "if true {",
+			testPackage: "core/engine", testName: "TestSlowClockOfResumedLeaderAdmitsNoLateCapture",
+		},
+		{
 			name: "checkpoint_forgets_outage", file: "core/payment/view.go",
 			original: "open.epoch != s.clock.epoch", replacement: "false",
 			testPackage: "core/payment", testName: "TestSecondLatestClockCountsOnlyAfterOutage",

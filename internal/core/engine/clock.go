@@ -53,6 +53,26 @@ type clusterClock struct {
 	inherited []processClock
 	// isAgreedTimeInherited means that admission and expiry are an earlier process's.
 	isAgreedTimeInherited bool
+	readingCutoff         readingCutoff
+}
+
+// readingCutoff is the time before which a peer must not have fallen silent for its clock to count. A pause of this process
+// says nothing about its peers, and a leader can propose before it hears them again, so its own clock must not decide alone.
+type readingCutoff struct {
+	// cutoff only rises, and stays unchanged until frozenUntil.
+	cutoff, frozenUntil time.Duration
+	updatedAt           time.Duration
+}
+
+func (r *readingCutoff) updateCutoff(now time.Duration) time.Duration {
+	if now-r.updatedAt > maxClockReadingAge/2 {
+		r.frozenUntil = now + maxClockReadingAge
+	}
+	r.updatedAt = now
+	if now >= r.frozenUntil {
+		r.cutoff = now - maxClockReadingAge
+	}
+	return r.cutoff
 }
 
 // settledOffset follows an offset through small steps at once, and through a jump after a delay.
@@ -92,9 +112,10 @@ func (c *clusterClock) computeNarrowedBounds() (lowerMs, upperMs int64) {
 func (e *Engine) updateClock() {
 	ownOffsetMs := e.now.UnixMs - e.now.Monotonic.Milliseconds()
 	offsets := append(e.scratch.clocks[:0], ownOffsetMs)
+	cutoff := e.clock.readingCutoff.updateCutoff(e.now.Monotonic)
 	for _, known := range e.peerList {
 		// An unreachable peer's last reading would outvote clocks that were corrected since.
-		if known.receivedAt != 0 && e.now.Monotonic-known.receivedAt <= maxClockReadingAge {
+		if known.receivedAt != 0 && known.receivedAt >= cutoff {
 			// A reading is behind by its delay, which is at most the round trip. Within that, this node's clock decides.
 			offsetMs := e.getPeerClocks(known).unixOffsetMs
 			offsets = append(offsets, min(max(ownOffsetMs, offsetMs), offsetMs+known.health.RoundTrip.Milliseconds()))
