@@ -53,6 +53,7 @@ Reading that code showed an early expiry, which a scripted test confirmed: a res
 ## Found by the independent test
 
 **A late `Capture` beside right clocks.** All clocks are fast by x when a hold of 30 s opens, and are corrected. A power loss of x follows. The hold was captured over 20 s late at x = 50 s, and over 90 s late at x = 2 min.
+On real processes, with three of five clocks 40 s fast, 8 of 8 holds were captured 8 s late; with the fix none, and 8 of 8 timely ones were.
 The check for clocks that were set back sees only x less the outage, so the claim that an error of over a minute refuses every such `Capture` was false too.
 The proof below does not cover this case: the log had the corrected time before the outage, and version 4 used it.
 
@@ -69,6 +70,7 @@ A reading is an offset to the monotonic clock, so a pause does not spoil it: for
 Making holds wait for a number of readings was the alternative, but no number fits every quorum that can serve. A partition of all nodes showed no such window in 18 timings, nor a pause of only the followers in 6.
 
 On real processes, holds of `ef65440` kept their deadline through a rolling upgrade, a power loss, backups of formats 4 and 5 by both releases' commands, and two restores in a row.
+Holds of `8f30b3f` and `6a4e5e2` kept it through an upgrade with downtime, and through a restore.
 Only the `restore` command of `ef65440` admitted a late `Capture`, as documented.
 
 ## What remains
