@@ -61,6 +61,7 @@ The proof below does not cover this case: the log had the corrected time before 
 |---|---|
 | Lower `expires_at` at each `Advance` that shows a correction | Clocks that are slow for 2 s would shorten every open hold for good, without any outage |
 | Lower it only at an `Advance` that may follow an outage, by the wall time of the previous one | Chosen. It costs one stored integer per shard, and one pass over the holds per outage. Clocks that are slow just before an outage refuse captures early, as at version 4 |
+| Lower it at every outage, not only a hold's first | The first attempt. Clocks that boot an hour slow twice then set `expires_at` to their own time, which defeats the check for clocks that were set back: `TestNoHoldIsCapturedLateAfterUncountedOutage` captured late |
 | Use `Clock.UnixMs` for that wall time | It is the settled time, which ignores a jump for a whole retention |
 | Lower it in a backup too | Slow clocks during a backup would refuse the captures of all restored holds, which is K156 with the other sign. So a restore still assumes clocks that were not fast when the hold opened |
 

@@ -53,6 +53,11 @@ func init() {
 			testPackage: "core/engine", testName: "TestCorrectionOfFastClocksPreventsLateCaptureAfterPowerLoss",
 		},
 		{
+			name: "second_outage_lowers_expires_at", file: "core/payment/expires_at.go",
+			original: "open.epoch == s.clock.epoch && ", replacement: "",
+			testPackage: "core/engine", testName: "TestNoHoldIsCapturedLateAfterUncountedOutage",
+		},
+		{
 			name: "checkpoint_forgets_wall_offset", file: "core/payment/view.go",
 			original: "s.clock.wallOffsetMs != 0 &&", replacement: "false &&",
 			testPackage: "core/payment", testName: "TestOnlyOutageLowersExpiresAtAfterClocksAreSetBack",

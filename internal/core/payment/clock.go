@@ -66,8 +66,8 @@ func (s *State) ApplyAdvance(request *command.AdvanceArguments) {
 		c.legacyWallClock = wallclock.History{}
 		c.hasLegacyWallClock = false
 		if wall.MayFollowGap {
-			c.epoch++
 			s.correctLateHolds()
+			c.epoch++
 		}
 		c.wallOffsetMs = 0
 		if s.HasHolds() {

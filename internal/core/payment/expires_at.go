@@ -89,7 +89,7 @@ func (s *State) dateHolds(offsetMs int64) {
 	}
 }
 
-// correctLateHolds follows an outage, and lowers each expiresAtMs to the end of its timeout by the wall clocks just before that.
+// correctLateHolds ends an epoch, and lowers the expiresAtMs of its holds to the end of their timeout by the wall clocks before the outage.
 // If those were fast when a hold opened and were corrected since, the outage could hide the error from every later check.
 // Without an outage the shard's clock bounds the Capture, so clocks that are slow for a while shorten no hold.
 func (s *State) correctLateHolds() {
@@ -98,7 +98,8 @@ func (s *State) correctLateHolds() {
 	}
 	for _, open := range s.holds.byDeadline {
 		timeoutEndMs := max(open.deadlineMs+s.clock.wallOffsetMs, overdueExpiresAtMs)
-		if open.expiresAtMs > timeoutEndMs+maxUncorrectedErrorMs {
+		// After an earlier outage deadlineMs is late, and a lower expiresAtMs would hide that the clocks were set back.
+		if open.epoch == s.clock.epoch && open.expiresAtMs > timeoutEndMs+maxUncorrectedErrorMs {
 			corrected := *open
 			corrected.expiresAtMs = timeoutEndMs
 			s.holds.replaceHold(open, &corrected)
