@@ -41,6 +41,8 @@ Any change of the schedules can lose them. A fault that reaches that race more o
 - **Storage.** Crash and corruption tests run in both log formats. The torn batch still covers all 255 subsets of 8 sectors. The idle log's bound is the same 480 bytes per shard.
 - **The simulator** admits more losses (any replaced minority), and has new oracles for versions, deadlines and reused identities. `reused` is excused only for a `Resolve` that was built with other arguments.
 - **Changed interfaces:** `Hold`, `capture_all`, `Resolve` with its write, `node add` after a wipe, `init --for-restore`, exit code 3 for a copy that had the same consistency with exit code 0.
+- **`TestLivenessCheckAddsNoBacklog`** counts its probes instead of running one seed whose scenario had drifted, and a second test keeps the old load.
+- **`TestRestoredRowsPassAFenceAheadOfThisMachine`** allows a minute for a measured offset of five, so a fence that ignores the offset still fails it. It now covers the measurement too.
 - **Mutants that name another test** still fail it. The timeout of their baseline guards no property of the product.
 
 ## Requires less, because the product promises less
