@@ -31,8 +31,14 @@ func (r *run) measureSlowOnset(selected *onset.Case) error {
 	if selected.DelaysDisks {
 		delayNodes = delayDisk
 	}
-	r.chooseOrigin(1)
-	wallet := r.startWalletAt(r.getTailRate(), lastSecond)
+	// A cluster of many processes on one machine loads its keys more slowly.
+	r.chooseOrigin(2 * selected.NodeCount)
+	arguments := []string{"--rate", fmt.Sprint(r.getTailRate())}
+	if 2*selected.SlowCount > selected.NodeCount {
+		// Shards may stay slow, and a compare-and-set that loses two races of 4.8 s times out in any design.
+		arguments = append(arguments, "--add-percent", "100")
+	}
+	wallet := r.startProcesses(1, lastSecond, arguments...)
 	r.scheduleFault(faultSecond, delayNodes(onset.Delay, slowNames...))
 	if err := r.finishRun(wallet); err != nil {
 		return err
