@@ -23,6 +23,9 @@ func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
 	} else if !leaderless {
 		r.verifyLeader()
 	}
+	if accepted {
+		r.noteGrantedPreVote(from)
+	}
 	if accepted && !r.election.yielded && r.HasData() && r.role != candidate && !r.IsLeader() &&
 		(r.role == follower || message.Position.IsAfter(position) || r.getPriority(from) > r.getPriority(r.env.Self)) {
 		r.becomeWaitingFollower()
