@@ -27,6 +27,9 @@ type planningState struct {
 }
 
 func (e *Engine) queueForPlanning(hosted *hostedShard) {
+	if !hosted.isLed && hosted.IsLeader() && hosted.LacksFastQuorum() {
+		e.planAt = 0 // its writes wait for a new table
+	}
 	if hosted.planAt = 0; !hosted.isQueuedForPlanning {
 		hosted.isQueuedForPlanning = true
 		e.planQueue = append(e.planQueue, hosted)
@@ -86,7 +89,7 @@ func (e *Engine) reportShardChanges(hosted *hostedShard) {
 
 // planShard performs the next action for a led shard, and returns when to plan it again if it has no input.
 func (e *Engine) planShard(hosted *hostedShard) time.Duration {
-	if e.shuttingDown || hosted.IsChanging() || !hosted.HasCommittedInTerm() {
+	if e.shuttingDown || !hosted.CanChangeTable() {
 		return 0
 	}
 	e.repeatRemovals(hosted)

@@ -8,6 +8,7 @@ import (
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/base/invariant"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
@@ -74,6 +75,21 @@ func (r *Replica) activateConfig() {
 	}
 }
 
+// CanChangeTable reports that the replica leads, and knows the previous change to be committed. A leader without a fast
+// quorum need not wait for its term's first commit: a rival's uncommitted joint entry has the same old table, so
+// their quorums intersect, and finishChange waits for that commit.
+func (r *Replica) CanChangeTable() bool {
+	if !r.IsLeader() || r.IsChanging() {
+		return false
+	}
+	return r.HasCommittedInTerm() || r.LacksFastQuorum() && !r.recovery.recovering
+}
+
+// LacksFastQuorum reports that every write quorum has a suspect member. It is false below protocol version 5.
+func (r *Replica) LacksFastQuorum() bool {
+	return r.env.ProtocolVersion >= protocol.Version5 && !r.members.voters.ReachesThreshold(quorum.Write, ^r.getPolicy().Suspect)
+}
+
 // Reweight starts a change of votes, thresholds or members, and returns the new epoch.
 func (r *Replica) Reweight(table quorum.Table, reason string, manual bool) (uint64, error) {
 	if err := table.Validate(); err != nil {
@@ -82,7 +98,7 @@ func (r *Replica) Reweight(table quorum.Table, reason string, manual bool) (uint
 	if !r.IsLeader() {
 		return 0, ErrNotLeader
 	}
-	if !r.HasCommittedInTerm() || r.IsChanging() {
+	if !r.CanChangeTable() {
 		return 0, fmt.Errorf("%w: an election or another change is in flight", ErrBusy)
 	}
 	current := r.members.getConfig().Table
