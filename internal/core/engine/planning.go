@@ -97,6 +97,7 @@ func (e *Engine) planShard(hosted *hostedShard) time.Duration {
 	view.ID, view.Policy, view.PreviousLeader, view.DataBytes = hosted.GetShard(), hosted.GetPolicy(), hosted.followedLeader, hosted.EstimateDataBytes()
 	view.Table, view.Manual, view.TableAge = hosted.GetTable()
 	view.Ready, view.CatchUpDuration = view.Ready[:0], hosted.MeasureCatchUpDuration()
+	view.LacksFastQuorum = hosted.LacksFastQuorum()
 	for _, member := range view.Table.Members {
 		view.Ready = append(view.Ready, hosted.IsReady(member.Node))
 	}

@@ -49,6 +49,11 @@ func (s *shardPlan) planJoin() Action {
 		members = s.addOtherReturns(members)
 	}
 	table, _, _, feasible := s.findNextTable(members)
+	// A table of an operator or of an earlier release may violate the policy, so it is not copied.
+	if s.view.LacksFastQuorum && level == corrective && !s.view.Manual && checkReadThreshold(s.view.Table, buildPolicy(s.clusterMap.Settings, 0)) == nil {
+		table = s.buildTableWithJoiners(members)
+		feasible = true
+	}
 	if !feasible && s.view.TableAge >= slowMoveDelay {
 		s.noteMissingTable(&joiner)
 	}
@@ -62,6 +67,16 @@ func (s *shardPlan) planJoin() Action {
 	}
 	s.reserveJoinSlot(members)
 	return Action{Kind: Reweight, Table: table, Reason: reason, trigger: triggerMembership}
+}
+
+// buildTableWithJoiners changes no vote or threshold. members starts with the current ones.
+func (s *shardPlan) buildTableWithJoiners(members []member) quorum.Table {
+	table := s.view.Table
+	table.Members = slices.Clone(table.Members)
+	for _, joiner := range members[len(table.Members):] {
+		table.Members = append(table.Members, quorum.Member{Node: joiner.id})
+	}
+	return table
 }
 
 func (s *shardPlan) reserveJoinSlot(members []member) {

@@ -102,22 +102,35 @@ func (r *Replica) Reweight(table quorum.Table, reason string, manual bool) (uint
 		return 0, fmt.Errorf("%w: an election or another change is in flight", ErrBusy)
 	}
 	current := r.members.getConfig().Table
+	table.Epoch = current.Epoch + 1
+	config := Config{Table: table, Reason: reason, Manual: manual}
+	// Every quorum of a table that only adds members without votes is one of the current table. A joint step would cost a slow round trip.
+	if !r.LacksFastQuorum() || !table.AddsOnlyNonVoters(current) {
+		if err := r.checkVoters(table, current); err != nil {
+			return 0, err
+		}
+		config.Old = current
+	}
+	r.proposeConfig(config)
+	r.env.Counters.Reweights++
+	return table.Epoch, nil
+}
+
+// checkVoters fails unless the members that gain votes in table are ready, and responsive ones have its write threshold.
+func (r *Replica) checkVoters(table, current quorum.Table) error {
 	responsiveVotes := 0
 	for _, member := range table.Members {
 		if member.Votes > current.GetVotes(member.Node) && !r.IsReady(member.Node) {
-			return 0, fmt.Errorf("%w: a member that would gain votes has not caught up", ErrBusy)
+			return fmt.Errorf("%w: a member that would gain votes has not caught up", ErrBusy)
 		}
 		if r.isResponsive(member.Node) {
 			responsiveVotes += member.Votes
 		}
 	}
 	if responsiveVotes < table.WriteThreshold {
-		return 0, fmt.Errorf("%w: responsive members would have %d of the %d votes needed", ErrBusy, responsiveVotes, table.WriteThreshold)
+		return fmt.Errorf("%w: responsive members would have %d of the %d votes needed", ErrBusy, responsiveVotes, table.WriteThreshold)
 	}
-	table.Epoch = current.Epoch + 1
-	r.proposeConfig(Config{Table: table, Old: current, Reason: reason, Manual: manual})
-	r.env.Counters.Reweights++
-	return table.Epoch, nil
+	return nil
 }
 
 // finishChange appends the final entry once the joint one is committed, also for a change that an earlier leader began.
