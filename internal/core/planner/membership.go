@@ -215,6 +215,9 @@ func (s *shardPlan) removeOtherSubstitutes(remaining []member, table quorum.Tabl
 
 // planHandoverBeforeRemoval avoids the delay of a leader that removes itself, and hands over only afterwards.
 func (s *shardPlan) planHandoverBeforeRemoval(leaver *member, table quorum.Table) Action {
+	if s.view.LacksFastQuorum {
+		return Action{} // the election would take slow rounds of its own
+	}
 	self := findMember(s.members, s.self)
 	if self == nil || table.FindMember(s.self) >= 0 {
 		return Action{}
