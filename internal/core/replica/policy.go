@@ -87,4 +87,5 @@ func (e *Env) getReadRank(node quorum.NodeID) int     { return e.Node.GetHealth(
 
 func (e *Env) isDown(node quorum.NodeID) bool { return e.Node.GetHealth(node).Down }
 func (e *Env) hasFastPeers() bool             { return e.Node.GetHealth(e.Self).HasFastPeers }
+func (e *Env) isUnsettled() bool              { return e.Node.GetHealth(e.Self).Unsettled }
 func (e *Env) isIsolated() bool               { return e.Node.GetHealth(e.Self).Isolated }
