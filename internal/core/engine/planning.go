@@ -14,8 +14,6 @@ import (
 // planningState is what the engine tracks of one shard for the planner.
 type planningState struct {
 	isQueuedForPlanning, isLed bool
-	// lackedFastQuorum is from the last plan. It spares the inputs of other shards that question.
-	lackedFastQuorum bool
 	// planAt is zero after an input.
 	planAt time.Duration
 	// repeatRemovalsAt is when the replaced members are next told that they are no members.
@@ -29,9 +27,6 @@ type planningState struct {
 }
 
 func (e *Engine) queueForPlanning(hosted *hostedShard) {
-	if (!hosted.isLed || hosted.lackedFastQuorum) && hosted.IsLeader() && hosted.LacksFastQuorum() {
-		e.planAt = 0 // its writes wait for a new table
-	}
 	if hosted.planAt = 0; !hosted.isQueuedForPlanning {
 		hosted.isQueuedForPlanning = true
 		e.planQueue = append(e.planQueue, hosted)
@@ -91,7 +86,7 @@ func (e *Engine) reportShardChanges(hosted *hostedShard) {
 
 // planShard performs the next action for a led shard, and returns when to plan it again if it has no input.
 func (e *Engine) planShard(hosted *hostedShard) time.Duration {
-	if e.shuttingDown || !hosted.CanChangeTable() {
+	if e.shuttingDown || hosted.IsChanging() || !hosted.HasCommittedInTerm() {
 		return 0
 	}
 	e.repeatRemovals(hosted)
@@ -99,8 +94,6 @@ func (e *Engine) planShard(hosted *hostedShard) time.Duration {
 	view.ID, view.Policy, view.PreviousLeader, view.DataBytes = hosted.GetShard(), hosted.GetPolicy(), hosted.followedLeader, hosted.EstimateDataBytes()
 	view.Table, view.Manual, view.TableAge = hosted.GetTable()
 	view.Ready, view.CatchUpDuration = view.Ready[:0], hosted.MeasureCatchUpDuration()
-	view.LacksFastQuorum = hosted.LacksFastQuorum()
-	hosted.lackedFastQuorum = view.LacksFastQuorum
 	for _, member := range view.Table.Members {
 		view.Ready = append(view.Ready, hosted.IsReady(member.Node))
 	}
