@@ -1,6 +1,6 @@
 # The onset of a slow majority
 
-**Reverted.** The code that this entry describes is not in the product; see [reverted-speed-work.md](reverted-speed-work.md).
+**Reverted.** The code that this entry describes is not in the product; see [reverted-speed-work.md](reverted-speed-work.md). [slow-onset.md](slow-onset.md) rebuilds it, with each step's gain.
 
 ## Problem
 
