@@ -117,23 +117,48 @@ func (r *run) sendAnywhere(request record.Request) record.Response {
 	return r.send(r.pickTarget(), request, pickTimeout())
 }
 
-// addIdentity gives request a new request ID or idempotency key.
+// uuidVersionIndex is the index of the version digit in the text of a UUID.
+const uuidVersionIndex = 14
+
+func setUUIDVersion(id, version string) string {
+	return id[:uuidVersionIndex] + version + id[uuidVersionIndex+1:]
+}
+
+// addIdentity gives request a new UUIDv7, a new UUIDv8, or a new idempotency key with or without first_sent_at.
 func addIdentity(request record.Request) record.Request {
-	if id := client.NewRequestID().String(); rand.N(2) == 0 {
-		request.RequestID = id
-	} else {
-		request.IdempotencyKey = "order " + id
+	id := client.NewRequestID().String()
+	if rand.N(2) == 0 {
+		request.RequestID = setUUIDVersion(id, pickRandom([]string{"7", "8"}))
+		return request
 	}
+	request.IdempotencyKey = "order " + id
+	request.FirstSentUnixMs = pickRandom([]int64{0, time.Now().UnixMilli()})
+	return request
+}
+
+// downgradeIdentity returns request with an identity that protocol version 4 accepts.
+func downgradeIdentity(request record.Request) record.Request {
+	if request.RequestID != "" {
+		request.RequestID = setUUIDVersion(request.RequestID, "7")
+	}
+	request.FirstSentUnixMs = 0
 	return request
 }
 
 func copyIdentity(method record.Method, from record.Request) record.Request {
-	return record.Request{Method: method, Key: from.Key, RequestID: from.RequestID, IdempotencyKey: from.IdempotencyKey}
+	return record.Request{Method: method, Key: from.Key, RequestID: from.RequestID, IdempotencyKey: from.IdempotencyKey,
+		FirstSentUnixMs: from.FirstSentUnixMs}
 }
 
-// pickRetry returns one of the two documented ways to settle request. The checks of holds do not model a canceled Capture or Void.
+// getUnresolvedCloser returns the method that is never resolved for the hold of request. So it can always close that hold.
+func getUnresolvedCloser(request record.Request) record.Method {
+	identity := request.RequestID + request.IdempotencyKey
+	return []record.Method{record.Capture, record.Void}[identity[len(identity)-1]%2]
+}
+
+// pickRetry returns one of the two documented ways to settle request.
 func pickRetry(request record.Request) record.Request {
-	if request.Method == record.Capture || request.Method == record.Void || rand.N(2) == 0 {
+	if request.Method == getUnresolvedCloser(request) || rand.N(2) == 0 {
 		return request
 	}
 	return request.BuildResolve()

@@ -113,7 +113,7 @@ func (r *run) writeTally() {
 	request := newTally(pickSkewed(tallyKeys))
 	if r.executeWrite(request).Applied && rand.N(10) == 0 {
 		request.Amount++
-		r.sendAnywhere(request)
+		r.sendAnywhere(pickRetry(request))
 	}
 }
 
@@ -176,7 +176,7 @@ func (r *run) recordReads(t target, keys []string, read func(context.Context, []
 
 // forceReweight proposes a random table. The policy refuses many, and a fault makes others fail.
 func (r *run) forceReweight() {
-	node, shard := pickRandom(r.cluster.ListMembers()), rand.N[uint32](shardCount+1)
+	node, shard := pickRandom(r.cluster.ListMembers()), uint32(rand.N(r.shardCount+1))
 	var table api.ShardStatus
 	if node.CallAdmin(r.ctx, "ShowShard", &api.ShowShardRequest{Target: &api.ShowShardRequest_Shard{Shard: shard}}, &table) != nil {
 		return

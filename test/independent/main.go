@@ -31,6 +31,8 @@ type options struct {
 	binary, releasedBinary, outputDirectory string
 	seed                                    uint64
 	phasePattern                            *regexp.Regexp
+	shardCount                              int
+	killsDuringRaise                        bool
 }
 
 func main() {
@@ -45,6 +47,8 @@ func runMain() (err error) {
 	flag.StringVar(&o.binary, "binary", "", "the wqkv binary (default: built from this checkout)")
 	flag.StringVar(&o.outputDirectory, "output", "", "new directory for the records, logs and report (default: a temporary one)")
 	flag.Uint64Var(&o.seed, "seed", rand.Uint64N(1e6), "selects the failing nodes; it does not fix the timing")
+	flag.IntVar(&o.shardCount, "shards", 12, "data shards of each cluster")
+	flag.BoolVar(&o.killsDuringRaise, "kill-during-raise", false, "kill and restart nodes while the upgrade raises the protocol version")
 	replicaCounts := flag.String("replicas", "5,6,7", "replica counts, each of which gets its own cluster")
 	phasePattern := flag.String("phases", "", "regular expression for the phases to run; a promise without evidence then fails")
 	recordPath := flag.String("judge", "", "only judge this saved record")

@@ -24,8 +24,13 @@ func (r *run) createAccounts() error {
 	for _, key := range slices.Concat(accountKeys, expiryKeys) {
 		balances[key] = initialBalance
 	}
+	return r.putBalances(balances)
+}
+
+// putBalances creates keys, with identities that every protocol version accepts.
+func (r *run) putBalances(balances map[string]int64) error {
 	for key, balance := range balances {
-		request := addIdentity(record.Request{Method: record.Put, Key: key, Amount: balance})
+		request := downgradeIdentity(addIdentity(record.Request{Method: record.Put, Key: key, Amount: balance}))
 		if response := r.send(r.targets.goClient, request, 30*time.Second); !response.Applied {
 			return fmt.Errorf("put of %s: %+v", key, response)
 		}
@@ -70,15 +75,32 @@ func (r *run) openAndCloseHold() {
 	if rand.N(6) == 0 {
 		hold.To = record.MissingKey
 	}
-	r.executeWrite(hold)
-	r.sleep(rand.N(500 * time.Millisecond))
+	expiresUnixMs := r.executeWrite(hold).ExpiresUnixMs
+	pause := rand.N(500 * time.Millisecond)
+	if expiresUnixMs != 0 && hold.HoldTimeout <= time.Second && rand.N(3) == 0 {
+		pause = time.Until(time.UnixMilli(expiresUnixMs)) + rand.N(8*time.Millisecond) - 4*time.Millisecond
+	}
+	r.sleep(pause)
 	capture, void := copyIdentity(record.Capture, hold), copyIdentity(record.Void, hold)
 	if rand.N(2) == 0 {
 		capture.Amount = 1 + rand.N(hold.Amount)
 	}
 	var closers sync.WaitGroup
 	for _, request := range pickRandom([][]record.Request{{capture}, {void}, {capture, void}}) {
-		closers.Go(func() { r.executeWrite(request) })
+		closers.Go(func() {
+			r.closeHold(request, map[record.Method]record.Request{record.Capture: void, record.Void: capture}[request.Method])
+		})
 	}
 	closers.Wait()
+}
+
+// closeHold sends closer, sometimes after its Resolve. If that cancels it, otherCloser closes the hold.
+func (r *run) closeHold(closer, otherCloser record.Request) {
+	if rand.N(4) == 0 {
+		r.sendAnywhere(pickRetry(closer))
+	}
+	if r.executeWrite(closer).Reason == "canceled" {
+		r.executeWrite(otherCloser)
+		r.executeWrite(closer)
+	}
 }

@@ -35,6 +35,10 @@ func (r *run) listPhases() []phase {
 		{"roll-back-minority", func() error { return r.loseDisks(diskLoss{nodeCount: r.getMinority()}) }},
 		{"one-old-disk", func() error { return r.loseDisks(diskLoss{nodeCount: 1, areOthersDead: true}) }},
 		{"one-old-disk-rebooted", func() error { return r.loseDisks(diskLoss{nodeCount: 1, areOthersDead: true, isReboot: true}) }},
+		{"admit-minority", func() error {
+			return r.loseDisks(diskLoss{nodeCount: r.getMinority(), isWipe: true, needsAdmission: true})
+		}},
+		{"unmounted-majority", r.startMajorityWithoutVolumes},
 		{"foreign-cluster", r.startForeignCluster},
 		{"graceful-restarts", r.restartGracefully},
 		{"backup", r.backUpBesideDeadNode},
@@ -43,6 +47,7 @@ func (r *run) listPhases() []phase {
 		{"replace-dead-node", r.replaceDeadNode},
 		{"remove-node", r.removeNode},
 		{"expiry", r.expireHoldsAcrossLeaderChanges},
+		{"expires-at", r.captureAfterUnmeasuredOutage},
 		{"overload-one-key", func() error { return r.overloadCluster(hotWriteBurstSize, newHotWrite, hotKey) }},
 		{"overload-transfers", func() error {
 			return r.overloadCluster(transferBurstSize, newMerchantTransfer, merchantKey, payerKeys[0])
@@ -107,15 +112,21 @@ func (r *run) failMinority(fail func([]*cluster.Node)) error {
 	return nil
 }
 
-func (r *run) splitNetwork() error {
-	members := r.shuffleMembers()
+// partitionMinority cuts the first of members off from the others, in both directions.
+func (r *run) partitionMinority(members []*cluster.Node) error {
 	minority, majority := members[:r.getMinority()], members[r.getMinority():]
-	if err := errors.Join(
+	return errors.Join(
 		cluster.SetFault(r.ctx, minority, &api.SetFaultRequest{DropTo: cluster.ListNames(majority)}),
 		cluster.SetFault(r.ctx, majority, &api.SetFaultRequest{DropTo: cluster.ListNames(minority)}),
-	); err != nil {
+	)
+}
+
+func (r *run) splitNetwork() error {
+	members := r.shuffleMembers()
+	if err := r.partitionMinority(members); err != nil {
 		return err
 	}
+	minority := members[:r.getMinority()]
 	r.probeRefusals(r.listUnaryTargets(minority))
 	r.probeProgress(minority)
 	return nil

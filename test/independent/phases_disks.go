@@ -10,9 +10,10 @@ import (
 
 // diskLoss describes how nodes return after they have forgotten writes.
 type diskLoss struct {
-	nodeCount int
-	isWipe    bool // The disks are empty instead of old.
-	isReboot  bool // The flush markers are gone too.
+	nodeCount      int
+	isWipe         bool // The disks are empty instead of old.
+	needsAdmission bool // The empty nodes have no rejoin-cluster-id.
+	isReboot       bool // The flush markers are gone too.
 	// areOthersDead keeps the nodes that remember the writes down for longer than --recovery-timeout.
 	// Promise 7 allows that only beside one lost disk.
 	areOthersDead bool
@@ -51,7 +52,11 @@ func (r *run) loseDisks(loss diskLoss) (err error) {
 		r.addCount(record.CountSingleOldDisks, 1)
 		outage = 10 * time.Second
 	}
-	err = errors.Join(err, cluster.StartNodes(stale), cluster.StartNodes(victims))
+	err = errors.Join(err, cluster.StartNodes(stale))
+	if loss.needsAdmission {
+		err = errors.Join(err, r.startWithoutAdmission(victims, stale[0]), r.admitNodes(victims))
+	}
+	err = errors.Join(err, cluster.StartNodes(victims))
 	r.sleep(outage)
 	return err
 }

@@ -42,3 +42,28 @@ func (r *run) observeExpiry(key string, timeout time.Duration) {
 	}
 	r.executeWrite(copyIdentity(record.Capture, hold))
 }
+
+// openLongHold opens a hold of a payer, who can always afford it.
+func (r *run) openLongHold(timeout time.Duration) (record.Request, record.Response) {
+	hold := addIdentity(record.Request{Method: record.Transfer, Key: pickRandom(payerKeys), To: merchantKey, Amount: 2, HoldTimeout: timeout})
+	return hold, r.settleWrite(hold, r.send(r.targets.goClient, hold, 5*time.Second))
+}
+
+// captureAfterUnmeasuredOutage reboots all nodes, which delays every expiry. Only expires_at can then refuse a late Capture.
+func (r *run) captureAfterUnmeasuredOutage() error {
+	var opened, closed sync.WaitGroup
+	defer closed.Wait()
+	for range 100 {
+		opened.Add(1)
+		closed.Go(func() {
+			hold, response := r.openLongHold(2*time.Second + rand.N(10*time.Second))
+			opened.Done()
+			r.sleep(time.Until(time.UnixMilli(response.ExpiresUnixMs)) + pickRandom([]time.Duration{time.Millisecond, -time.Second}))
+			r.closeHold(copyIdentity(record.Capture, hold), copyIdentity(record.Void, hold))
+		})
+	}
+	opened.Wait()
+	cluster.KillNodes(r.cluster.ListMembers())
+	r.sleep(4 * time.Second)
+	return r.killEverything(true)
+}

@@ -18,7 +18,7 @@ const (
 
 func (r *run) findProbeKeys() error {
 	r.probeKeys = map[uint32]string{}
-	for index := 0; len(r.probeKeys) < shardCount; index++ {
+	for index := 0; len(r.probeKeys) < min(r.shardCount, maxProbedShardCount); index++ {
 		key := fmt.Sprint(record.TallyPrefix, "probe/", index)
 		var table api.ShardStatus
 		if err := cluster.WaitUntil(r.ctx, recoveryTimeout, func() error {

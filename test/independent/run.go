@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	shardCount      = 12
-	basePort        = 17400
-	recoveryTimeout = 90 * time.Second
+	maxProbedShardCount = 12
+	basePort            = 17400
+	recoveryTimeout     = 90 * time.Second
 )
 
 // run is one cluster with its clients and their record.
@@ -31,9 +31,10 @@ type run struct {
 	cluster, foreignCluster *cluster.Cluster
 	proxy                   *cluster.Process
 	targets                 targets
-	probeKeys               map[uint32]string // One tally key per shard.
+	probeKeys               map[uint32]string // One tally key for each probed shard.
 	phaseName               string
-	backup                  record.Snapshot // Has no values until it is restored.
+	backup                  record.Snapshot  // Has no values until it is restored.
+	backedUpHolds           []record.Request // Open during the whole backup.
 	clients                 sync.WaitGroup
 	stopLoad                context.CancelFunc
 
@@ -77,6 +78,7 @@ func (r *run) sleep(duration time.Duration) {
 func executeRun(ctx context.Context, o options, rec *record.Record) {
 	clientContext, stopClients := context.WithCancel(ctx)
 	r := &run{options: o, ctx: clientContext, origin: time.Now(), record: rec, random: rand.New(rand.NewPCG(o.seed, uint64(rec.ReplicaCount)))}
+	rec.Origin = r.origin
 	if !r.recordFailure("set-up", r.setUp()) {
 		r.startLoad()
 		r.runPhases()
@@ -85,6 +87,7 @@ func executeRun(ctx context.Context, o options, rec *record.Record) {
 		r.clients.Wait()
 		r.recordFailure("final reads", r.readFinalState())
 		giveUp.Stop()
+		r.recordFailure("old forms", r.probeOldForms(r.cluster, 5))
 		r.recordFailure("digests", r.collectDigests())
 	}
 	for _, c := range []*cluster.Cluster{r.cluster, r.foreignCluster} {
@@ -96,13 +99,44 @@ func executeRun(ctx context.Context, o options, rec *record.Record) {
 		r.recordFailure("restore", r.restoreBackup(ctx))
 	}
 	stopClients()
+	for _, p := range []phase{
+		{"replaced-minority", func() error { return r.replaceMinorityUnderLoad(ctx) }},
+		{"short-retention", func() error { return r.resendAcrossShortRetention(ctx) }},
+		{"bench", func() error { return r.benchAcrossRestore(ctx) }},
+	} {
+		if r.cluster != nil && r.phasePattern.MatchString(p.name) { // These phases have clusters of their own.
+			r.recordFailure(p.name, p.inject())
+		}
+	}
 	r.recordFailure("saving the record", rec.Save(r.getPath("record.jsonl.gz")))
+}
+
+// runSideCluster calls use with a run of a new cluster, which has a record of its own and no load.
+func (r *run) runSideCluster(ctx context.Context, name string, nodeCount int, initFlags []string, use func(side *run) error) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	side := &run{options: r.options, ctx: ctx, origin: r.origin, random: r.random, stopLoad: cancel,
+		record: &record.Record{ReplicaCount: r.record.ReplicaCount, Counts: map[string]int{}}}
+	side.shardCount = 8
+	side.cluster, err = cluster.Create(ctx, cluster.Config{Binary: r.binary, Directory: r.getPath(name), Host: r.cluster.Host,
+		BasePort: basePort + 200, NodeCount: nodeCount, ReplicaCount: r.record.ReplicaCount, ShardCount: side.shardCount, InitFlags: initFlags})
+	defer func() { r.record.Crashes = append(r.record.Crashes, side.cluster.Close()...) }()
+	if err != nil {
+		return err
+	}
+	if side.proxy, err = side.cluster.StartProxy(); err != nil {
+		return err
+	}
+	if err := side.connectTargets(); err != nil {
+		return err
+	}
+	return use(side)
 }
 
 func (r *run) setUp() (err error) {
 	// A loopback address of its own keeps other programs off the port of a killed node.
 	config := cluster.Config{Binary: r.binary, Host: fmt.Sprintf("127.%d.%d.%d", 1+rand.N(254), rand.N(256), 1+rand.N(254)), BasePort: basePort,
-		Directory: r.getPath("foreign"), NodeCount: 5, ReplicaCount: 5, ShardCount: shardCount}
+		Directory: r.getPath("foreign"), NodeCount: 5, ReplicaCount: 5, ShardCount: r.shardCount}
 	if r.foreignCluster, err = cluster.Create(r.ctx, config); err != nil {
 		return err
 	}
@@ -161,14 +195,22 @@ func (r *run) waitForFailureMargin() {
 	}
 }
 
-// readFinalState reads every key after all writes are settled, so each read has only one right answer.
-func (r *run) readFinalState() error {
-	for _, key := range r.listAllKeys() {
+// readKeys repeats the read of each key until it is answered.
+func (r *run) readKeys(keys []string) error {
+	for _, key := range keys {
 		for r.send(r.targets.goClient, record.Request{Method: record.Get, Key: key}, 5*time.Second).Code != "" {
 			if r.sleep(50 * time.Millisecond); r.ctx.Err() != nil {
 				return fmt.Errorf("no answer for key %s", key)
 			}
 		}
+	}
+	return nil
+}
+
+// readFinalState reads every key after all writes are settled, so each read has only one right answer.
+func (r *run) readFinalState() error {
+	if err := r.readKeys(r.listAllKeys()); err != nil {
+		return err
 	}
 	return cluster.WaitUntil(r.ctx, 30*time.Second, func() error {
 		status, err := r.cluster.GetStatus(r.ctx)

@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"bunting.example/independent/cluster"
@@ -71,6 +73,16 @@ func (r *run) exportSnapshot() {
 
 // backUpBesideDeadNode takes the backup that restoreBackup checks.
 func (r *run) backUpBesideDeadNode() error {
+	// The short holds are past their expires_at at the restore, which gives them the time that they had left.
+	for index := range 40 {
+		hold, _ := r.openLongHold([]time.Duration{15 * time.Second, time.Hour}[index%2])
+		r.backedUpHolds = append(r.backedUpHolds, hold)
+	}
+	defer func() {
+		for _, hold := range r.backedUpHolds {
+			r.clients.Go(func() { r.closeHold(copyIdentity(record.Void, hold), copyIdentity(record.Capture, hold)) })
+		}
+	}()
 	cluster.KillNodes(r.shuffleMembers()[:1])
 	start := r.getTime()
 	summary, err := runSnapshotCommand(r.ctx, r.cluster, "backup", r.getPath("backup"))
@@ -108,17 +120,28 @@ func (r *run) restoreBackup(ctx context.Context) error {
 		return err
 	}
 	defer store.Close()
+	send := func(request record.Request) record.Call {
+		callContext, cancel := context.WithTimeout(ctx, 30*time.Second)
+		defer cancel()
+		call := record.Call{Request: request, Interface: "go", Interval: record.Interval{Start: r.getTime()}}
+		call.Response = driver.GoClient{Client: store}.Send(callContext, request)
+		call.End = r.getTime()
+		return call
+	}
+	restoredHoldCalls := make([][]record.Call, len(r.backedUpHolds))
+	var group sync.WaitGroup
+	for index, hold := range r.backedUpHolds {
+		group.Go(func() { restoredHoldCalls[index] = []record.Call{send(hold), send(copyIdentity(record.Capture, hold))} })
+	}
+	group.Wait()
+	r.record.RestoredHoldCalls = slices.Concat(restoredHoldCalls...)
 	// The latest writes before the backup are the most likely to be missing from it.
 	for index := len(r.record.Calls) - 1; index >= 0 && len(r.record.RestoredCalls) < restoredRepeatCount; index-- {
 		call := r.record.Calls[index]
 		isRepeatable := call.Method == record.Transfer || call.Method == record.Add && strings.HasPrefix(call.Key, record.TallyPrefix)
 		if isRepeatable && call.IsFinal() && call.Reason != "canceled" && call.End < r.backup.Start {
-			call.Interface, call.Address = "go", ""
-			callContext, cancel := context.WithTimeout(ctx, 30*time.Second)
-			call.Response = driver.GoClient{Client: store}.Send(callContext, call.Request)
-			cancel()
-			r.record.RestoredCalls = append(r.record.RestoredCalls, call)
+			r.record.RestoredCalls = append(r.record.RestoredCalls, send(call.Request))
 		}
 	}
-	return nil
+	return r.probeOldForms(restored, 5)
 }

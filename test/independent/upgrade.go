@@ -12,7 +12,6 @@ import (
 	"bunting.example/independent/cluster"
 	"bunting.example/independent/driver"
 	"bunting.example/independent/record"
-	api "bunting.example/wqkv/api/wqkv/v1"
 )
 
 // upgradeCluster follows docs/upgrading.md under load. All later phases therefore run on data of the released commit.
@@ -43,8 +42,9 @@ func (r *run) upgradeCluster() error {
 	stopPayments()
 	cluster.Stop(syscall.SIGTERM, r.proxy)
 	r.proxy.SetBinary(r.binary)
-	settings := &api.SetSettingsRequest{Values: map[string]string{"api_version": "5"}}
-	return errors.Join(err, r.proxy.Start(), r.cluster.ListMembers()[0].CallAdmin(r.ctx, "SetSettings", settings, &api.SettingList{}))
+	err = errors.Join(err, r.proxy.Start(), r.probeOldForms(r.cluster, 4))
+	_, settingsErr := r.cluster.RunCommand(r.ctx, "settings", "set", "api_version=5")
+	return errors.Join(err, settingsErr, r.probeOldForms(r.cluster, 5))
 }
 
 func (r *run) upgradeNodes() error {
@@ -58,6 +58,11 @@ func (r *run) upgradeNodes() error {
 	defer func() {
 		log.Printf("%d replicas: version 5 was in use %v after the last restart", r.record.ReplicaCount, (r.getTime() - start).Round(100*time.Millisecond))
 	}()
+	if r.killsDuringRaise {
+		if err := r.killNodesInTurn(); err != nil {
+			return err
+		}
+	}
 	return cluster.WaitUntil(r.ctx, recoveryTimeout, func() error {
 		for _, node := range r.cluster.ListMembers() {
 			if status, err := node.GetClusterStatus(r.ctx); err != nil || status.ProtocolVersion < 5 {
@@ -66,6 +71,25 @@ func (r *run) upgradeNodes() error {
 		}
 		return nil
 	})
+}
+
+// killNodesInTurn kills a node as soon as one has protocol version 5, when the shards' leaders raise theirs.
+// It does so again whenever the last one is back, until each node has been killed.
+func (r *run) killNodesInTurn() error {
+	members := r.shuffleMembers()
+	for deadline := r.getTime() + recoveryTimeout; r.getTime() < deadline && r.ctx.Err() == nil; r.sleep(time.Millisecond) {
+		status, err := pickRandom(members).GetClusterStatus(r.ctx)
+		if err == nil && status.ProtocolVersion == 5 {
+			break
+		}
+	}
+	for _, node := range members {
+		cluster.Stop(syscall.SIGKILL, node.Process)
+		if err := errors.Join(node.Start(), node.WaitUntilHealthy(r.ctx, "/startupz")); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *run) restartWith(binary string, nodes []*cluster.Node) error {
@@ -82,27 +106,43 @@ func (r *run) restartWith(binary string, nodes []*cluster.Node) error {
 
 // sendDuringUpgrade uses this commit's Go client or the released one. The call must not fail, and is resent if it does.
 func (r *run) sendDuringUpgrade(request record.Request) {
+	request = downgradeIdentity(request)
 	releasedProxy := r.targets.proxy[0]
-	releasedProxy.Driver = driver.NewGRPC(r.targets.proxyConnection).UseOldAPI()
-	call := r.sendUnrecorded(pickRandom([]target{r.targets.goClient, releasedProxy}), request, 5*time.Second)
+	releasedProxy.Driver = driver.ResolveByKey{Unary: driver.NewGRPC(r.targets.proxyConnection).UseOldAPI()}
+	t := releasedProxy
+	if request.Method != record.Resolve { // This commit's Resolve needs protocol version 5.
+		t = pickRandom([]target{r.targets.goClient, releasedProxy})
+	}
+	call := r.sendUnrecorded(t, request, 5*time.Second)
 	call.IsDuringUpgrade = true
 	r.addCall(call)
 	for deadline := r.getTime() + recoveryTimeout; request.Method != record.Get && call.Code != "" && r.getTime() < deadline && r.ctx.Err() == nil; {
 		r.sleep(100 * time.Millisecond)
-		call.Response = r.send(r.targets.goClient, request, 5*time.Second)
+		call.Response = r.send(t, request, 5*time.Second)
+	}
+}
+
+// resolveAroundWrite sends write, and sometimes a Resolve of the released client before or after it.
+func (r *run) resolveAroundWrite(write record.Request) {
+	if rand.N(10) == 0 {
+		r.sendDuringUpgrade(write.BuildResolve())
+	}
+	r.sendDuringUpgrade(write)
+	if rand.N(4) == 0 {
+		r.sendDuringUpgrade(write.BuildResolve())
 	}
 }
 
 func (r *run) writeAndReadDuringUpgrade() {
 	write := newTally(pickSkewed(tallyKeys))
-	r.sendDuringUpgrade(write)
+	r.resolveAroundWrite(write)
 	r.sendDuringUpgrade(record.Request{Method: record.Get, Key: write.Key})
 }
 
 func (r *run) payDuringUpgrade() {
 	hold := newHold()
-	r.sendDuringUpgrade(hold)
-	r.sendDuringUpgrade(newTransfer())
+	r.resolveAroundWrite(hold)
+	r.resolveAroundWrite(newTransfer())
 	r.sleep(rand.N(200 * time.Millisecond))
 	r.closeHoldDuringUpgrade(hold)
 	r.sendDuringUpgrade(record.Request{Method: record.Get, Key: hold.Key})

@@ -36,6 +36,46 @@ func checkMinorityErrors(h *history, result *Result) {
 	}
 }
 
+// checkReplacedMinority checks that replaced processes answer no read among themselves, and that their cluster stays linearizable.
+func checkReplacedMinority(h *history, result *Result) {
+	var registers Result
+	checkRegisters(buildHistory(&record.Record{Calls: h.ReplacedMinorityCalls}), &registers)
+	result.Violations = registers.Violations
+	for _, call := range h.ReplacedMinorityCalls {
+		if call.IsToReplacedMinority {
+			result.Count++
+			if call.Code == "" {
+				result.addViolation("a replaced minority answered %v", call)
+			}
+		}
+	}
+}
+
+// checkAdmissions checks that an empty directory stays outside the cluster, and that the status says so.
+func checkAdmissions(h *history, result *Result) {
+	for _, probe := range h.Admissions {
+		result.Count++
+		if probe.IsStarted || !probe.IsReportedAsWaiting {
+			result.addViolation("expected a node that waits for its admission, got %+v", probe)
+		}
+	}
+}
+
+// checkOldForms checks that api_version 4 accepts and counts each old form, and that api_version 5 refuses it.
+func checkOldForms(apiVersion uint32) func(*history, *Result) {
+	return func(h *history, result *Result) {
+		for _, probe := range h.OldForms {
+			if probe.ExpectedAPIVersion != apiVersion {
+				continue
+			}
+			result.Count++
+			if apiVersion == 4 && (probe.Code != "" || !probe.IsCounted) || apiVersion == 5 && probe.Code != "invalid_argument" {
+				result.addViolation("wrong answer to an old form: %+v", probe)
+			}
+		}
+	}
+}
+
 // checkUpgrade checks that no call of the Go client failed during a rolling upgrade.
 func checkUpgrade(h *history, result *Result) {
 	for _, call := range h.Calls {

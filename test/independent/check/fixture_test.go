@@ -7,13 +7,14 @@ import (
 )
 
 const (
-	registerKey = record.RegisterPrefix + "a"
-	counterKey  = record.CounterPrefix + "a"
-	firstTally  = record.TallyPrefix + "a"
-	secondTally = record.TallyPrefix + "b"
-	payer       = record.MoneyPrefix + "payer"
-	payee       = record.MoneyPrefix + "payee"
-	expiryKey   = record.ExpiryPrefix + "a"
+	registerKey  = record.RegisterPrefix + "a"
+	counterKey   = record.CounterPrefix + "a"
+	firstTally   = record.TallyPrefix + "a"
+	secondTally  = record.TallyPrefix + "b"
+	payer        = record.MoneyPrefix + "payer"
+	payee        = record.MoneyPrefix + "payee"
+	expiryKey    = record.ExpiryPrefix + "a"
+	originUnixMs = 1_000_000
 )
 
 type (
@@ -35,6 +36,11 @@ func (f *fixture) addCall(name string, req request, resp response) {
 		Interval: record.Interval{Start: start, End: start + 10}})
 }
 
+// addHold adds an applied hold, with the expires_at of an opening at the origin.
+func (f *fixture) addHold(name string, hold request, balance int64) {
+	f.addCall(name, hold, response{Applied: true, Balance: balance, ExpiresUnixMs: originUnixMs + hold.HoldTimeout.Milliseconds()})
+}
+
 func (f *fixture) addRead(name, key, value string, version uint64) {
 	f.addCall(name, request{Method: record.Get, Key: key}, response{Found: version != 0, Value: value, Version: version})
 }
@@ -49,12 +55,26 @@ func (f *fixture) getCall(name string) *record.Call {
 
 func newFixture() *fixture {
 	f := &fixture{indexByName: map[string]int{}}
+	f.Origin = time.UnixMilli(originUnixMs)
 	f.addRegisterCalls()
 	f.addCounterCalls()
 	f.addPayments()
 	f.addClosings()
 	f.addOverloadRefusals()
 	f.addSnapshots()
+	f.addCanceledClosers()
+	f.addDeadlines()
+	f.addShortRetention()
+	f.ReplacedMinorityCalls = []record.Call{*f.getCall("put"), *f.getCall("read after put"),
+		{Request: request{Method: record.Get, Key: firstTally}, Response: response{Code: "unavailable"}, IsToReplacedMinority: true}}
+	for _, workload := range []string{"wallet", "merchant", "payments"} {
+		report := record.BenchReport{Workload: workload, IsVerified: true}
+		report.Write.Succeeded = 1
+		f.BenchReports = append(f.BenchReports, report)
+	}
+	f.BenchRestores = []record.BenchRestore{{}, {IsAtRest: true, HasFinalValues: true}}
+	f.Admissions = []record.AdmissionProbe{{IsReportedAsWaiting: true}}
+	f.OldForms = []record.OldFormProbe{{ExpectedAPIVersion: 4, IsCounted: true}, {ExpectedAPIVersion: 5, Code: "invalid_argument"}}
 	f.getCall("read after put").IsDuringUpgrade = true
 	f.Phases = []record.Phase{{Name: "kill"}}
 	f.SlowDisks = []record.SlowDisks{{Interval: f.getCall("put").Interval, Delay: 10}}
@@ -77,15 +97,16 @@ func (f *fixture) addRegisterCalls() {
 	f.addRead("read after put", registerKey, "100", 1)
 	f.addCall("unknown add", add, response{Code: "unknown", IsFromStore: true})
 	f.addRead("read after add", registerKey, "70", 2)
-	f.addCall("resolve add", request{Method: record.Resolve, Key: registerKey, IdempotencyKey: "add"}, response{Outcome: "applied", Applied: true, Version: 2, Balance: 70})
+	f.addCall("resolve add", add.BuildResolve(), response{Outcome: "applied", Applied: true, Version: 2, Balance: 70})
 	f.addCall("repeat add", add, response{Applied: true, Version: 2, Balance: 70})
 	f.addCall("reuse", otherAdd, response{Code: "failed_precondition", IsFromStore: true})
+	f.addCall("resolve other add", otherAdd.BuildResolve(), response{Code: "failed_precondition", IsFromStore: true})
 	f.addCall("repeat put", put, response{Applied: true, Version: 1})
 	f.addCall("stale put", stalePut, response{Reason: "version_mismatch", Value: "70", Version: 2})
 	f.addCall("overdraft", request{Method: record.Add, Key: registerKey, Amount: -71, RequestID: "overdraft"}, response{Reason: "below_min_balance", Balance: 70, Version: 2})
 	f.addCall("refused", request{Method: record.Add, Key: registerKey, Amount: 1, RequestID: "refused"}, response{Code: "unavailable", IsFromStore: true})
 	f.getCall("refused").HasNoQuorum = true
-	f.addCall("cancel", request{Method: record.Resolve, Key: registerKey, RequestID: "refused"}, response{Outcome: "canceled", Reason: "canceled"})
+	f.addCall("cancel", f.getCall("refused").BuildResolve(), response{Outcome: "canceled", Reason: "canceled"})
 	f.addCall("late copy", f.getCall("refused").Request, response{Reason: "canceled"})
 	f.addRead("read before delete", registerKey, "70", 2)
 	f.addCall("delete", request{Method: record.Delete, Key: registerKey, ExpectedVersion: 2, RequestID: "delete"}, response{Applied: true, Version: 3})
@@ -112,10 +133,10 @@ func (f *fixture) addPayments() {
 	f.addRead("read payee", payee, "10", 2)
 	f.addCall("refund", transfer("refund", record.MissingKey, 10, 0), response{Reason: "destination_not_found", Balance: 90})
 	f.addCall("large transfer", transfer("large", payee, 91, 0), response{Reason: "below_min_balance", Balance: 90})
-	f.addCall("", transfer("captured", payee, 20, time.Hour), response{Applied: true, Balance: 70})
+	f.addHold("", transfer("captured", payee, 20, time.Hour), 70)
 	f.addCall("capture", request{Method: record.Capture, Key: payer, Amount: 15, RequestID: "captured"}, response{Applied: true})
 	f.addCall("void after capture", request{Method: record.Void, Key: payer, RequestID: "captured"}, response{Reason: "hold_captured"})
-	f.addCall("expiring hold", transfer("expired", payee, 20, 25), response{Applied: true, Balance: 55})
+	f.addHold("expiring hold", transfer("expired", payee, 20, 25), 55)
 	f.addCall("void after expiry", request{Method: record.Void, Key: payer, RequestID: "expired"}, response{Reason: "hold_expired"})
 	f.addRead("", payer, "75", 9)
 	f.addRead("final payer", payer, "75", 9)
@@ -129,14 +150,14 @@ func (f *fixture) addPayments() {
 
 func (f *fixture) addClosings() {
 	hold := request{Method: record.Transfer, Key: payer, To: record.MissingKey, Amount: 5, HoldTimeout: time.Hour, RequestID: "refused capture"}
-	f.addCall("", hold, response{Applied: true, Balance: 70})
+	f.addHold("", hold, 70)
 	f.addCall("refused capture", request{Method: record.Capture, Key: payer, RequestID: hold.RequestID}, response{Reason: "destination_not_found"})
 	f.addCall("void after refusal", request{Method: record.Void, Key: payer, RequestID: hold.RequestID}, response{Reason: "destination_not_found"})
 	f.addRead("read after void", payer, "75", 11)
 	f.getCall("refused capture").End = f.getCall("read after void").End
 
 	f.addCall("", request{Method: record.Put, Key: expiryKey, Amount: 1, RequestID: "open"}, response{Applied: true, Version: 1})
-	f.addCall("", request{Method: record.Transfer, Key: expiryKey, To: payee, Amount: 1, HoldTimeout: time.Second, RequestID: "timed"}, response{Applied: true})
+	f.addHold("timed hold", request{Method: record.Transfer, Key: expiryKey, To: payee, Amount: 1, HoldTimeout: time.Second, RequestID: "timed"}, 0)
 	f.addRead("read before expiry", expiryKey, "0", 2)
 	f.addRead("overdue read", expiryKey, "1", 3)
 	f.getCall("overdue read").Interval = record.Interval{Start: 4 * time.Second, End: 5 * time.Second}
@@ -148,7 +169,7 @@ func (f *fixture) addOverloadRefusals() {
 	for _, write := range []request{{Method: record.Add, Key: registerKey, Amount: 1}, {Method: record.Transfer, Key: payer, To: payee, Amount: 1}} {
 		write.RequestID = "overload"
 		f.addCall("", write, response{Code: "resource_exhausted", IsFromStore: true})
-		f.addCall("resolve refused "+string(write.Method), request{Method: record.Resolve, Key: write.Key, RequestID: write.RequestID}, response{Outcome: "canceled", Reason: "canceled"})
+		f.addCall("resolve refused "+string(write.Method), write.BuildResolve(), response{Outcome: "canceled", Reason: "canceled"})
 	}
 }
 

@@ -21,8 +21,8 @@ type writeID struct {
 
 func getWriteID(request record.Request) writeID {
 	id := writeID{key: request.Key, identity: request.RequestID + request.IdempotencyKey}
-	if request.Method == record.Capture || request.Method == record.Void {
-		id.closer = request.Method
+	if request.IsCloser() {
+		id.closer = request.GetWrite().Method
 	}
 	return id
 }
@@ -35,7 +35,9 @@ type write struct {
 	attempts, resolves []*record.Call
 	reuses             []*record.Call // Calls with the write's identity and other arguments.
 	answers            []*record.Call // The final answers, the earliest first.
-	outcome            record.Response
+	// cancellations are the answers "canceled" to a Capture or Void. They are not among answers, since they hold only while the hold is open.
+	cancellations []*record.Call
+	outcome       record.Response
 }
 
 func (w *write) String() string {
@@ -93,11 +95,12 @@ func (h *history) addWriteCall(call *record.Call) {
 		h.writesByKey[call.Key] = append(h.writesByKey[call.Key], w)
 	}
 	switch {
-	case call.Method == record.Resolve:
-		w.resolves = append(w.resolves, call)
-	case len(w.attempts) > 0 && call.Request != w.Request:
+	case len(w.attempts) > 0 && call.GetWrite() != w.Request:
 		w.reuses = append(w.reuses, call)
 		return
+	case call.Method == record.Resolve:
+		w.Request = call.GetWrite()
+		w.resolves = append(w.resolves, call)
 	default:
 		w.Request = call.Request
 		w.attempts = append(w.attempts, call)
@@ -105,7 +108,9 @@ func (h *history) addWriteCall(call *record.Call) {
 			w.Start = min(w.Start, call.Start)
 		}
 	}
-	if call.IsFinal() {
+	if call.IsCloser() && call.Reason == "canceled" {
+		w.cancellations = append(w.cancellations, call)
+	} else if call.IsFinal() {
 		w.answers = append(w.answers, call)
 	}
 }

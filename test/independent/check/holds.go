@@ -78,6 +78,39 @@ func checkHolds(h *history, result *Result) {
 	}
 }
 
+// countWholeCaptures counts the applied Captures with capture_all. checkBalances judges their amounts.
+func countWholeCaptures(h *history, result *Result) {
+	for _, w := range h.writes {
+		if w.Method == record.Capture && w.Amount == 0 && w.outcome.Applied {
+			result.Count++
+		}
+	}
+}
+
+// checkCanceledClosers checks that only a Resolve cancels a Capture or Void, that it then never closes the hold,
+// and that "canceled" is no longer the answer once the hold is known to be closed.
+func checkCanceledClosers(method record.Method) func(*history, *Result) {
+	return func(h *history, result *Result) {
+		for _, closer := range h.writes {
+			if closer.Method != method || len(closer.cancellations) == 0 {
+				continue
+			}
+			result.Count++
+			if isWinner(closer) {
+				result.addViolation("%v closed its hold despite %v", closer, closer.cancellations[0])
+			}
+			for _, call := range closer.cancellations {
+				if len(closer.resolves) == 0 || call.End < closer.resolves[0].Start {
+					result.addViolation("canceled before any Resolve: %v", call)
+				}
+				if call.Start > closer.End {
+					result.addViolation("%v follows the closing in %v", call, closer)
+				}
+			}
+		}
+	}
+}
+
 // checkExpiryDelays checks that each overdue read of an expiry key includes the refund. checkBalances excludes an early one.
 func checkExpiryDelays(h *history, result *Result) {
 	for _, hold := range h.writes {

@@ -67,7 +67,7 @@ func countOverloadRefusals(method record.Method) func(*history, *Result) {
 // checkResolves checks that every write was settled, and that only a Resolve canceled one.
 func checkResolves(h *history, result *Result) {
 	for _, w := range h.writes {
-		if len(w.answers) == 0 {
+		if len(w.answers)+len(w.cancellations) == 0 {
 			result.addViolation("no final outcome for %v", slices.Concat(w.attempts, w.resolves)[0])
 		}
 		if w.outcome.Reason == "canceled" && (len(w.resolves) == 0 || w.End < w.resolves[0].Start) {
@@ -85,10 +85,23 @@ func checkResolves(h *history, result *Result) {
 			case "rejected", "canceled":
 				isValid = !call.Applied && (call.Reason == "canceled") == (call.Outcome == "canceled")
 			case "pending":
-				isValid = w.Method == record.Transfer && call.Start <= w.End
+				isValid = (w.Method == record.Transfer || w.IsCloser()) && call.Start <= w.End
 			}
-			if !isValid || call.IsFinal() && !isSameOutcome(w.Method, w.outcome, call.Response) {
+			if !isValid || slices.Contains(w.answers, call) && !isSameOutcome(w.Method, w.outcome, call.Response) {
 				result.addViolation("%v does not describe %v, which is within its retention", call, w)
+			}
+		}
+	}
+}
+
+// checkResolveArguments checks that a Resolve with the identity of a write and other arguments gets no outcome.
+func checkResolveArguments(h *history, result *Result) {
+	for _, w := range h.writes {
+		for _, reuse := range w.reuses {
+			if reuse.Method == record.Resolve && reuse.Code == "failed_precondition" {
+				result.Count++
+			} else if reuse.Method == record.Resolve && reuse.Code == "" {
+				result.addViolation("expected failed_precondition for %v, whose arguments differ from %v", reuse, w)
 			}
 		}
 	}

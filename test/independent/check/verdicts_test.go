@@ -45,6 +45,10 @@ func setRead(name, value string, version uint64) corruption {
 	return setResponse(name, response{Found: version != 0, Value: value, Version: version})
 }
 
+func setShortResponse(index int, resp response) corruption {
+	return func(f *fixture) { f.ShortRetention.Calls[index].Response = resp }
+}
+
 // corruptionsByCheck lists, by the name of a check, wrong records that this check must reject.
 var corruptionsByCheck = map[string]map[string]corruption{
 	"ordered operations": {
@@ -101,6 +105,7 @@ var corruptionsByCheck = map[string]map[string]corruption{
 		"expired hold not returned":    setRead("final payer", "55", 10),
 		"early refund":                 setRead("read before expiry", "1", 3),
 		"void answered before refund":  setRead("read after void", "70", 10),
+		"capture_all moves a part":     setRead("read whole capture", "4", 2),
 		"version decreases":            setRead("final payer", "75", 8),
 	},
 	"transfers": {
@@ -129,6 +134,68 @@ var corruptionsByCheck = map[string]map[string]corruption{
 	"repeats after a restore": {
 		"idempotency key forgotten": func(f *fixture) { f.RestoredCalls[0].Balance++ },
 		"request ID accepted":       func(f *fixture) { f.RestoredCalls[1].Response = response{Applied: true} },
+	},
+	"Resolves with other arguments": {
+		"outcome of another write": setResponse("resolve other add", response{Outcome: "applied", Applied: true, Version: 2, Balance: 70}),
+	},
+	"canceled Captures": {
+		"canceled Capture applies":   setResponse("late Capture", response{Applied: true}),
+		"canceled by nobody":         func(f *fixture) { f.getCall("cancel Capture").Request = f.getCall("late Capture").Request },
+		"canceled after the closing": setResponse("last Capture", response{Reason: "canceled"}),
+	},
+	"canceled Voids": {"canceled Void applies": setResponse("late Void", response{Applied: true})},
+	"deadlines": {
+		"no expires_at":           func(f *fixture) { f.getCall("timed hold").ExpiresUnixMs = 0 },
+		"late expires_at":         func(f *fixture) { f.getCall("timed hold").ExpiresUnixMs += 2000 },
+		"early expires_at":        func(f *fixture) { f.getCall("timed hold").ExpiresUnixMs -= 2000 },
+		"repeat extends the hold": func(f *fixture) { f.getCall("repeat hold").ExpiresUnixMs++ },
+	},
+	"late Captures": {
+		"after expires_at": func(f *fixture) {
+			f.getCall("timed hold").ExpiresUnixMs -= 500
+			f.getCall("overdue capture").Start = 501 * time.Millisecond
+			f.getCall("overdue capture").Response = response{Applied: true}
+		},
+		"after the timeout": func(f *fixture) {
+			f.getCall("timed hold").ExpiresUnixMs += 500
+			f.getCall("overdue capture").Start = 1100 * time.Millisecond
+			f.getCall("overdue capture").Response = response{Applied: true}
+		},
+	},
+	"restored holds": {
+		"another expires_at":     func(f *fixture) { f.RestoredHoldCalls[0].ExpiresUnixMs++ },
+		"timely Capture refused": func(f *fixture) { f.RestoredHoldCalls[1].Response = response{Code: "unavailable"} },
+		"late Capture applies":   func(f *fixture) { f.RestoredHoldCalls[2].Response = response{Applied: true} },
+	},
+	"forgotten keys": {
+		"resend applies again":      setShortResponse(forgottenAddIndex, response{Applied: true, Version: 2, Balance: 2}),
+		"applied write is canceled": setShortResponse(forgottenResolveIndex, response{Outcome: "canceled", Reason: "canceled"}),
+		"unanswered resend applies": setShortResponse(addReadIndex, response{Found: true, Value: "2"}),
+		"applied write is lost":     setShortResponse(addReadIndex, response{Found: true, Value: "0"}),
+		"forgotten early":           func(f *fixture) { f.ShortRetention.Retention = time.Hour },
+	},
+	"forgotten request IDs": {
+		"forgotten hold is not found": setShortResponse(forgottenCaptureIndex, response{Reason: "hold_not_found"}),
+	},
+	"reads of replaced processes": {
+		"minority answers": func(f *fixture) { f.ReplacedMinorityCalls[2].Response = response{} },
+		"stale read":       func(f *fixture) { f.ReplacedMinorityCalls[1].Response = response{} },
+	},
+	"empty directories": {
+		"joins by itself":   func(f *fixture) { f.Admissions[0].IsStarted = true },
+		"not in the status": func(f *fixture) { f.Admissions[0].IsReportedAsWaiting = false },
+	},
+	"accepted old forms": {
+		"refused before the setting": func(f *fixture) { f.OldForms[0].Code = "invalid_argument" },
+		"not counted":                func(f *fixture) { f.OldForms[0].IsCounted = false },
+	},
+	"refused old forms":   {"accepted after the setting": func(f *fixture) { f.OldForms[1].Code = "" }},
+	"wallet operations":   {"inconclusive": func(f *fixture) { f.BenchReports[0].IsVerified = false }},
+	"merchant operations": {"wrong answer": func(f *fixture) { f.BenchReports[1].Violations = []string{"stale read"} }},
+	"payments operations": {"inconclusive": func(f *fixture) { f.BenchReports[2].IsVerified = false }},
+	"restored benchmarks": {
+		"money missing":  func(f *fixture) { f.BenchRestores[0].Total-- },
+		"other balances": func(f *fixture) { f.BenchRestores[1].HasFinalValues = false },
 	},
 	"timed flushes": {"acknowledged before the flush": func(f *fixture) { f.SlowDisks[0].Delay++ }},
 	"calls without a quorum": {

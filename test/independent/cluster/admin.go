@@ -105,7 +105,7 @@ func (c *Cluster) Heal(ctx context.Context, timeout time.Duration) error {
 	}
 	return WaitUntil(ctx, timeout, func() error {
 		for _, node := range members {
-			if err := node.checkHealth("/startupz"); err != nil {
+			if err := node.CheckHealth("/startupz"); err != nil {
 				return err
 			}
 		}
@@ -127,10 +127,11 @@ func (c *Cluster) Heal(ctx context.Context, timeout time.Duration) error {
 
 // WaitUntilHealthy waits until a health check, such as /healthz, succeeds.
 func (n *Node) WaitUntilHealthy(ctx context.Context, path string) error {
-	return WaitUntil(ctx, time.Minute, func() error { return n.checkHealth(path) })
+	return WaitUntil(ctx, time.Minute, func() error { return n.CheckHealth(path) })
 }
 
-func (n *Node) checkHealth(path string) error {
+// CheckHealth makes one request of a health check.
+func (n *Node) CheckHealth(path string) error {
 	response, err := healthClient.Get("http://" + n.Address + path)
 	if err != nil {
 		return err

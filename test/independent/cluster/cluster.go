@@ -3,6 +3,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -59,7 +60,7 @@ func Create(ctx context.Context, config Config) (c *Cluster, err error) {
 	arguments := []string{"init", "--replicas", strconv.Itoa(config.ReplicaCount), "--shards", strconv.Itoa(config.ShardCount)}
 	arguments = append(arguments, config.InitFlags...)
 	for range config.NodeCount {
-		node := c.defineNode()
+		node := c.defineNode("")
 		if err := node.Start(); err != nil {
 			return c, err
 		}
@@ -74,7 +75,7 @@ func Create(ctx context.Context, config Config) (c *Cluster, err error) {
 	}](ctx, c, "status")
 	c.ID = status.ClusterID
 	for _, node := range c.members {
-		node.environment = append(node.environment, "WQKV_REJOIN_CLUSTER_ID="+c.ID) // from its next start, as after a wipe
+		node.SetRejoinClusterID(c.ID)
 		var connectErr error
 		node.Connection, connectErr = driver.Connect(node.Address, c.ID)
 		err = errors.Join(err, connectErr)
@@ -90,10 +91,12 @@ func (c *Cluster) defineProcess(name string, portOffset int, arguments ...string
 	return process
 }
 
-func (c *Cluster) defineNode() *Node {
+// defineNode gives a node a new address and new directories. An empty name selects a new name too.
+func (c *Cluster) defineNode(name string) *Node {
 	number := len(c.createdNodes) + 1
-	name := fmt.Sprintf("n%d", number)
-	node := &Node{dataDirectory: filepath.Join(c.Directory, name), runtimeDirectory: filepath.Join(c.runtimeDirectory, name)}
+	newName := fmt.Sprintf("n%d", number)
+	name = cmp.Or(name, newName)
+	node := &Node{dataDirectory: filepath.Join(c.Directory, newName), runtimeDirectory: filepath.Join(c.runtimeDirectory, newName)}
 	// The small log makes checkpoints and state copies happen within a run.
 	node.Process = c.defineProcess(name, number, "server", "--name", name, "--data-dir", node.dataDirectory,
 		"--enable-fault-injection", "--min-log-size", "4MiB")
@@ -104,10 +107,22 @@ func (c *Cluster) defineNode() *Node {
 
 // StartEmptyNode starts a node with a new name, which is not a member yet.
 func (c *Cluster) StartEmptyNode() (node *Node, err error) {
-	node = c.defineNode()
-	node.environment = append(node.environment, "WQKV_REJOIN_CLUSTER_ID="+c.ID)
+	node = c.defineNode("")
+	node.SetRejoinClusterID(c.ID)
 	node.Connection, err = driver.Connect(node.Address, c.ID)
 	return node, errors.Join(err, node.Start())
+}
+
+// StartCopy starts a node with the name and a file copy of the paused original, at a new address.
+func (c *Cluster) StartCopy(original *Node) (node *Node, err error) {
+	node = c.defineNode(original.Name)
+	if err := os.CopyFS(node.dataDirectory, os.DirFS(original.dataDirectory)); err != nil {
+		return node, err
+	}
+	node.Connection, err = driver.Connect(node.Address, c.ID)
+	err = errors.Join(err, node.Start())
+	node.SetRejoinClusterID(c.ID)
+	return node, err
 }
 
 // StartProxy starts `wqkv proxy` on the base port.

@@ -43,6 +43,13 @@ func (n *Node) WipeDisk() error {
 	return os.RemoveAll(n.dataDirectory)
 }
 
+// UnmountDisk hides the data directory of a stopped node. mount brings it back, and needs the node stopped again.
+func (n *Node) UnmountDisk() (mount func() error, err error) {
+	hiddenDirectory := n.dataDirectory + ".unmounted"
+	mount = func() error { return errors.Join(n.WipeDisk(), os.Rename(hiddenDirectory, n.dataDirectory)) }
+	return mount, os.Rename(n.dataDirectory, hiddenDirectory)
+}
+
 // ClearRuntimeDirectory deletes the flush marker of a stopped node, as a reboot does.
 func (n *Node) ClearRuntimeDirectory() error {
 	return os.RemoveAll(n.runtimeDirectory)

@@ -11,10 +11,11 @@ import (
 
 // Process is a restartable child process. Only one goroutine may control it.
 type Process struct {
-	Name, Address string
-	command       []string
-	environment   []string
-	logPath       string
+	Name, Address   string
+	command         []string
+	environment     []string
+	logPath         string
+	rejoinClusterID string
 
 	running *exec.Cmd
 	exited  chan struct{}
@@ -38,6 +39,9 @@ func (p *Process) Start() error {
 	command := exec.Command(p.command[0], p.command[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.Env = append([]string{"GOMAXPROCS=2"}, p.environment...) // No WQKV_ variable of the caller may redirect it.
+	if p.rejoinClusterID != "" {
+		command.Env = append(command.Env, "WQKV_REJOIN_CLUSTER_ID="+p.rejoinClusterID)
+	}
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	if err := command.Start(); err != nil {
 		return err
@@ -59,6 +63,16 @@ func (p *Process) Start() error {
 // SetBinary takes effect at the next Start.
 func (p *Process) SetBinary(path string) {
 	p.command[0] = path
+}
+
+// SetRejoinClusterID takes effect at the next Start. With an empty clusterID, an empty directory needs `wqkv node add`.
+func (p *Process) SetRejoinClusterID(clusterID string) {
+	p.rejoinClusterID = clusterID
+}
+
+// AllowExit makes the next exit of the running process count as requested.
+func (p *Process) AllowExit() {
+	p.isStopping.Store(true)
 }
 
 // Signal does nothing if the process is not running.

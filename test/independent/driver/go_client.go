@@ -6,6 +6,7 @@ import (
 	"errors"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"bunting.example/independent/record"
 	"bunting.example/wqkv/client"
@@ -31,6 +32,13 @@ func getOptional(value int64) *int64 {
 	return &value
 }
 
+func getUnixMs(t time.Time) int64 {
+	if t.IsZero() {
+		return 0
+	}
+	return t.UnixMilli()
+}
+
 func convertEntry(entry client.Entry) record.Response {
 	return record.Response{Found: entry.Found, Value: string(entry.Value), Version: entry.Version}
 }
@@ -46,24 +54,28 @@ func convertClientError(err error) record.Response {
 // buildWrite returns the request of a write. Of an Update it returns what the error of its call contained.
 func buildWrite(r record.Request) client.Write {
 	id, _ := client.ParseRequestID(r.RequestID) // Zero if the request has none.
+	var firstSentAt time.Time
+	if r.FirstSentUnixMs != 0 {
+		firstSentAt = time.UnixMilli(r.FirstSentUnixMs)
+	}
 	switch r.Method {
 	case record.Put:
 		return client.PutRequest{Key: r.Key, Balance: &r.Amount, ExpectedVersion: r.ExpectedVersion,
-			Overwrite: r.Overwrite, RequestID: id, IdempotencyKey: r.IdempotencyKey}
+			Overwrite: r.Overwrite, RequestID: id, IdempotencyKey: r.IdempotencyKey, FirstSentAt: firstSentAt}
 	case record.Delete:
 		return client.DeleteRequest{Key: r.Key, ExpectedVersion: r.ExpectedVersion,
-			Overwrite: r.Overwrite, RequestID: id, IdempotencyKey: r.IdempotencyKey}
+			Overwrite: r.Overwrite, RequestID: id, IdempotencyKey: r.IdempotencyKey, FirstSentAt: firstSentAt}
 	case record.Add:
 		return client.AddRequest{Key: r.Key, Delta: r.Amount, MaxBalance: getOptional(r.MaxBalance),
-			Create: r.Create, RequestID: id, IdempotencyKey: r.IdempotencyKey}
+			Create: r.Create, RequestID: id, IdempotencyKey: r.IdempotencyKey, FirstSentAt: firstSentAt}
 	case record.Transfer:
 		return client.TransferRequest{From: r.Key, To: r.To, Amount: r.Amount,
-			HoldTimeout: r.HoldTimeout, RequestID: id, IdempotencyKey: r.IdempotencyKey}
+			HoldTimeout: r.HoldTimeout, RequestID: id, IdempotencyKey: r.IdempotencyKey, FirstSentAt: firstSentAt}
 	case record.Capture:
 		return client.CaptureRequest{From: r.Key, Amount: getOptional(r.Amount), CaptureAll: r.Amount == 0,
-			RequestID: id, IdempotencyKey: r.IdempotencyKey}
+			RequestID: id, IdempotencyKey: r.IdempotencyKey, FirstSentAt: firstSentAt}
 	case record.Void:
-		return client.VoidRequest{From: r.Key, RequestID: id, IdempotencyKey: r.IdempotencyKey}
+		return client.VoidRequest{From: r.Key, RequestID: id, IdempotencyKey: r.IdempotencyKey, FirstSentAt: firstSentAt}
 	}
 	var update client.UpdateRequest
 	_ = update.UnmarshalText([]byte(r.UpdateText)) // Resolve refuses the zero value.
@@ -87,7 +99,8 @@ func (c GoClient) Send(ctx context.Context, r record.Request) record.Response {
 			return convertClientError(err)
 		}
 		return record.Response{Outcome: string(resolved.Outcome), Applied: resolved.Outcome == client.OutcomeApplied,
-			Reason: string(resolved.Reason), Version: resolved.Version, Balance: resolved.Balance}
+			Reason: string(resolved.Reason), Version: resolved.Version, Balance: resolved.Balance,
+			ExpiresUnixMs: getUnixMs(resolved.ExpiresAt)}
 	case record.Put:
 		result, err = c.Put(ctx, buildWrite(r).(client.PutRequest))
 	case record.Delete:
@@ -108,7 +121,8 @@ func (c GoClient) Send(ctx context.Context, r record.Request) record.Response {
 	if err != nil {
 		return convertClientError(err)
 	}
-	return record.Response{Applied: result.Applied, Reason: string(result.Reason), Version: result.Version, Value: string(result.Value), Balance: result.Balance}
+	return record.Response{Applied: result.Applied, Reason: string(result.Reason), Version: result.Version,
+		Value: string(result.Value), Balance: result.Balance, ExpiresUnixMs: getUnixMs(result.ExpiresAt)}
 }
 
 // ReadKeys implements BatchReader.

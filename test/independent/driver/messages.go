@@ -2,11 +2,13 @@ package driver
 
 import (
 	"strings"
+	"time"
 
 	"google.golang.org/genproto/googleapis/rpc/code"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"bunting.example/independent/record"
 	api "bunting.example/wqkv/api/wqkv/v1"
@@ -21,32 +23,39 @@ func buildMessages(r record.Request) (request, response proto.Message) {
 	if !r.Overwrite {
 		expectedVersion = &r.ExpectedVersion
 	}
+	var firstSentAt *timestamppb.Timestamp
+	if r.FirstSentUnixMs != 0 {
+		firstSentAt = timestamppb.New(time.UnixMilli(r.FirstSentUnixMs))
+	}
 	switch r.Method {
 	case record.Get:
 		return &api.GetRequest{Key: r.Key}, &api.GetResponse{}
 	case record.Put:
 		return &api.PutRequest{Key: r.Key, Balance: &r.Amount, ExpectedVersion: expectedVersion, Overwrite: r.Overwrite,
-			RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey}, &api.PutResponse{}
+			RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey, FirstSentAt: firstSentAt}, &api.PutResponse{}
 	case record.Delete:
 		return &api.DeleteRequest{Key: r.Key, ExpectedVersion: expectedVersion, Overwrite: r.Overwrite,
-			RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey}, &api.DeleteResponse{}
+			RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey, FirstSentAt: firstSentAt}, &api.DeleteResponse{}
 	case record.Add:
 		return &api.AddRequest{Key: r.Key, Delta: &r.Amount, MaxBalance: getOptional(r.MaxBalance), Create: r.Create,
-			RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey}, &api.AddResponse{}
+			RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey, FirstSentAt: firstSentAt}, &api.AddResponse{}
 	case record.Transfer:
 		if r.HoldTimeout != 0 {
 			return &api.HoldRequest{From: r.Key, To: r.To, Amount: r.Amount, HoldTimeout: durationpb.New(r.HoldTimeout),
-				RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey}, &api.HoldResponse{}
+				RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey, FirstSentAt: firstSentAt}, &api.HoldResponse{}
 		}
-		return &api.TransferRequest{From: r.Key, To: r.To, Amount: r.Amount, RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey}, &api.TransferResponse{}
+		return &api.TransferRequest{From: r.Key, To: r.To, Amount: r.Amount,
+			RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey, FirstSentAt: firstSentAt}, &api.TransferResponse{}
 	case record.Capture:
-		capture := &api.CaptureRequest{From: r.Key, Amount: getOptional(r.Amount), RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey}
+		capture := &api.CaptureRequest{From: r.Key, Amount: getOptional(r.Amount),
+			RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey, FirstSentAt: firstSentAt}
 		if r.Amount == 0 {
 			capture.CaptureAll = new(true)
 		}
 		return capture, &api.CaptureResponse{}
 	case record.Void:
-		return &api.VoidRequest{From: r.Key, RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey}, &api.VoidResponse{}
+		return &api.VoidRequest{From: r.Key,
+			RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey, FirstSentAt: firstSentAt}, &api.VoidResponse{}
 	case record.Resolve:
 		write, _ := buildMessages(r.GetWrite())
 		resolve := &api.ResolveRequest{}
@@ -83,6 +92,8 @@ func convertMessage(message protoreflect.Message) (response record.Response) {
 			response.Balance = value.Int()
 		case "reason":
 			response.Reason = value.String()
+		case "expires_at":
+			response.ExpiresUnixMs = value.Message().Interface().(*timestamppb.Timestamp).AsTime().UnixMilli()
 		case "outcome":
 			response.Outcome = value.String()
 		}

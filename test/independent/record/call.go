@@ -50,9 +50,10 @@ type Request struct {
 	HoldTimeout     time.Duration `json:",omitzero"`
 	UpdateText      string        `json:",omitzero"` // The stored request of an Update without an outcome.
 	// ResolvedMethod is that of the write in a Resolve, whose other fields are those of that write.
-	ResolvedMethod Method `json:",omitzero"`
-	RequestID      string `json:",omitzero"`
-	IdempotencyKey string `json:",omitzero"`
+	ResolvedMethod  Method `json:",omitzero"`
+	RequestID       string `json:",omitzero"`
+	IdempotencyKey  string `json:",omitzero"`
+	FirstSentUnixMs int64  `json:",omitzero"` // 0: none.
 }
 
 // BuildResolve returns the Resolve of the write r, or r if it is one already.
@@ -62,6 +63,12 @@ func (r Request) BuildResolve() Request {
 		r.Method = Resolve
 	}
 	return r
+}
+
+// IsCloser reports whether r is a Capture or a Void, or the Resolve of one.
+func (r Request) IsCloser() bool {
+	method := r.GetWrite().Method
+	return method == Capture || method == Void
 }
 
 // GetWrite returns the write of a Resolve, and otherwise r.
@@ -75,13 +82,14 @@ func (r Request) GetWrite() Request {
 
 // Response is an answer, or an error if Code is set.
 type Response struct {
-	Applied bool   `json:",omitzero"`
-	Found   bool   `json:",omitzero"`
-	Value   string `json:",omitzero"`
-	Version uint64 `json:",omitzero"`
-	Balance int64  `json:",omitzero"`
-	Reason  string `json:",omitzero"`
-	Outcome string `json:",omitzero"` // Of a Resolve.
+	Applied       bool   `json:",omitzero"`
+	Found         bool   `json:",omitzero"`
+	Value         string `json:",omitzero"`
+	Version       uint64 `json:",omitzero"`
+	Balance       int64  `json:",omitzero"`
+	Reason        string `json:",omitzero"`
+	Outcome       string `json:",omitzero"` // Of a Resolve.
+	ExpiresUnixMs int64  `json:",omitzero"` // The expires_at of a hold. 0: none.
 	// HasInventedBase marks an Update whose function got a value that no client had written or proposed.
 	HasInventedBase bool `json:",omitzero"`
 
@@ -116,6 +124,8 @@ type Call struct {
 	HasNoQuorum bool `json:",omitzero"`
 	// IsDuringUpgrade marks a call of the Go client during a rolling upgrade without faults.
 	IsDuringUpgrade bool `json:",omitzero"`
+	// IsToReplacedMinority marks a call to a replaced process that reached only other replaced ones, a minority in all.
+	IsToReplacedMinority bool `json:",omitzero"`
 }
 
 func (c Call) String() string {

@@ -22,19 +22,70 @@ const (
 
 // Record is the input of the checks.
 type Record struct {
-	ReplicaCount    int
-	Seed            uint64
-	Phases          []Phase
-	SlowDisks       []SlowDisks
-	ProgressProbes  []ProgressProbe
-	Snapshots       []Snapshot
-	ForeignKeyCount []uint64 // Per visit: the keys in another cluster that had served on this cluster's addresses.
-	Digests         []Digest
-	Counts          map[string]int
-	Crashes         []string // Processes that exited by themselves, and halted replicas.
-	Failures        []string // Steps of the run that failed or timed out.
-	RestoredCalls   []Call   // Repeats of earlier writes, sent to the cluster restored from a backup.
-	Calls           []Call   `json:"-"`
+	ReplicaCount          int
+	Seed                  uint64
+	Origin                time.Time // The wall time of offset 0. The nodes share this clock, which must not step during a run.
+	Phases                []Phase
+	SlowDisks             []SlowDisks
+	ProgressProbes        []ProgressProbe
+	Snapshots             []Snapshot
+	ForeignKeyCount       []uint64 // Per visit: the keys in another cluster that had served on this cluster's addresses.
+	Digests               []Digest
+	Counts                map[string]int
+	Crashes               []string // Processes that exited by themselves, and halted replicas.
+	Failures              []string // Steps of the run that failed or timed out.
+	RestoredCalls         []Call   // Repeats of earlier writes, sent to the cluster restored from a backup.
+	RestoredHoldCalls     []Call   // To that cluster too: repeats and captures of holds that the backup had open.
+	ReplacedMinorityCalls []Call   // Those of a separate cluster, in which a replaced minority resumed.
+	ShortRetention        ShortRetention
+	BenchReports          []BenchReport
+	BenchRestores         []BenchRestore
+	OldForms              []OldFormProbe
+	Admissions            []AdmissionProbe
+	Calls                 []Call `json:"-"`
+}
+
+// ConvertUnixMs returns the offset of a wall time.
+func (r *Record) ConvertUnixMs(unixMs int64) time.Duration {
+	return time.UnixMilli(unixMs).Sub(r.Origin)
+}
+
+// ShortRetention has the calls of a separate cluster, in which each write credits 1 to a key of its own:
+// Key for an Add, and otherwise To. The reads follow all writes.
+type ShortRetention struct {
+	Retention time.Duration // Both request_retention and idempotency_retention.
+	Calls     []Call
+}
+
+// BenchReport is a part of the output of `wqkv bench --json`.
+type BenchReport struct {
+	Workload         string   `json:"workload"`
+	IsVerified       bool     `json:"verified"`
+	Inconclusive     string   `json:"inconclusive"`
+	Violations       []string `json:"violations"`
+	Read, Write, Hot struct{ Succeeded, Failed int }
+}
+
+// BenchRestore compares a restored backup with the final state of the cluster on which the benchmarks ran.
+type BenchRestore struct {
+	IsAtRest             bool  // The backup followed the last write.
+	ExpectedTotal, Total int64 // Of the accounts of the workload payments.
+	HasFinalValues       bool
+}
+
+// OldFormProbe is a request in a form that api_version 5 refuses.
+type OldFormProbe struct {
+	Form, Node         string
+	ExpectedAPIVersion uint32
+	Code               string // Empty if the request was accepted.
+	IsCounted          bool   // The cluster status listed the form afterward.
+}
+
+// AdmissionProbe describes a member that had run for seconds with an empty directory, without rejoin-cluster-id.
+type AdmissionProbe struct {
+	Node                string
+	IsReportedAsWaiting bool // By the cluster status.
+	IsStarted           bool // By its /startupz.
 }
 
 // Phase is one fault with its recovery.
