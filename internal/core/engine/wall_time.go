@@ -13,6 +13,7 @@ func (h *replicaHost) ReadWallTime() payment.WallTime {
 		LatestMs:   nowMs + upperMs,
 		// What the node knew before an outage may no longer hold, so this is not narrowed.
 		LatestAfterOutageMs: nowMs + max(h.clock.upperBoundMs, h.clock.secondLatestMs),
+		OwnMs:               h.now.UnixMs,
 	}
 }
 

@@ -21,6 +21,9 @@ const (
 	maxWallClockLagMs = 60_000
 	// maxUncorrectedErrorMs keeps the jitter of clock readings from changing an expires_at.
 	maxUncorrectedErrorMs = 100
+	// maxReadingDelayMs is the lead of a node's clock that a delay of its peers' readings can explain.
+	// It is also how early one fast leader can refuse a Capture.
+	maxReadingDelayMs = 500
 	// overdueTimeoutMs is the timeout with which a backup has a hold that is due.
 	overdueTimeoutMs = 1
 	// overdueExpiresAtMs is before every wall time.
@@ -40,6 +43,18 @@ type WallTime struct {
 	// LatestAfterOutageMs is at least LatestMs, and holds while any two of the clocks that answer are right.
 	// It is for the holds that only wall clocks protect, since a wrong minority can raise it.
 	LatestAfterOutageMs int64
+	// OwnMs is this node's clock, the only one that is read without a delay.
+	OwnMs int64
+}
+
+// IncludeOwnClock raises the upper bounds to OwnMs, unless that is too far ahead to be right.
+// Messages that are later than the usual round trip put the bounds behind even if every clock is right.
+func (t WallTime) IncludeOwnClock() WallTime {
+	if t.OwnMs-t.LatestMs <= maxReadingDelayMs {
+		t.LatestMs = max(t.LatestMs, t.OwnMs)
+		t.LatestAfterOutageMs = max(t.LatestAfterOutageMs, t.OwnMs)
+	}
+	return t
 }
 
 // captureLimit ends the time in which a hold can be captured.
