@@ -46,3 +46,8 @@ each corrected by at most the *average* round trip. Late messages put that media
 | fc50276 | Upgrade with 1,024 shards under `bench` and the commands of `ef65440`, at 5 and 6 replicas | 120,000 operations and 531 sequences of hold, resolve and capture: verified, none failed |
 | fc50276 | The same at 6, with three other clusters on its CPUs and a median latency of up to 0.6 s | Verified, but 228 of 60,000 got `resource_exhausted` |
 | fc50276 | On those CPUs, three rounds of kills around the raise: of two nodes, and of all (128 shards) | Verified. 3,488 and 0 of 60,000 failed explicitly |
+| d62e787, with the fix | The checker without its overload phases, at 5, 6 and 7 replicas | 1.0 million calls, no violation. None of 3,110 late captures applied, and none of 50,791 calls during the upgrades failed |
+| d62e787 | Replaced minority, short retention and benchmarks, at 5 and 7 replicas | No violation. 12 of 12 benchmark runs verified |
+| d62e787 | `faultrun`, 7 replicas, 1 minute, and 20,000 simulator seeds | Passed |
+
+At one failure in 4,533, the last run is weak evidence for the fix. The scripted test, which fails without it, is the stronger.
