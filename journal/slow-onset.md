@@ -107,6 +107,14 @@ No draw has four slow members in one shard, so these floors average 0.34 s, belo
 With all nodes slow, a read and a compare-and-set take 4.8 s, so two lost races exceed the generator's 10 s. The scenario therefore uses only `Add`s from five slow nodes on. Four of the 34 were `unavailable`, and were not traced.
 The misses in the first two rows were not traced either.
 
+On a 32-vCPU machine that ran nothing else, `onset-3-of-9` alternated between the revert and the design, three times each. The host was contended in the first two pairs.
+33.6% of the shards had no fast quorum, and no operation failed.
+
+| Commit | Write p99.9 in the first second, ms | Healthy from second | Write p99 before the onset, ms |
+|---|---|---|---|
+| `87c2dec`, without the design | 4,325, 4,522, 4,653 | 6, 6, 6 | 26.2, 12.4, 4.9 |
+| `cb80c42`, with it | 1,770, 1,770, 1,770, which is one bucket of the histogram | 3, 3, 3 | 7.8, 13.0, 4.8 |
+
 ## Checks
 
 Steps 1 to 5 and rule 9 have scripted schedules and ten mutants. Steps 6 to 8 have a simulated test in virtual time and three mutants.
