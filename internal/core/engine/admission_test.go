@@ -19,6 +19,7 @@ func (c *cluster) buildIncrement() command.Command {
 }
 
 func TestOneWrongClockNeitherExpiresRequestsNorAppliesThemTwice(t *testing.T) {
+	t.Parallel()
 	const year = 365 * 24 * time.Hour
 	for _, wrong := range []quorum.NodeID{1, 4} {
 		for _, clockError := range []time.Duration{year, -year} {
@@ -45,6 +46,7 @@ func TestOneWrongClockNeitherExpiresRequestsNorAppliesThemTwice(t *testing.T) {
 }
 
 func TestExpiredRequestIsNotAppliedAgainWhenAllClocksGoBack(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.Put(1, "0")
 	increment := c.buildIncrement()
@@ -66,6 +68,7 @@ func TestExpiredRequestIsNotAppliedAgainWhenAllClocksGoBack(t *testing.T) {
 }
 
 func TestRequestIDFromFutureIsRefused(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	put := c.BuildPut("refused")
 	put.RequestID = command.BuildRequestID(c.getUnixMs()+time.Hour.Milliseconds(), 0, 0)
@@ -74,6 +77,7 @@ func TestRequestIDFromFutureIsRefused(t *testing.T) {
 }
 
 func TestRequestOverAdmissionLimitIsRefusedAtOnce(t *testing.T) {
+	t.Parallel()
 	for name, configure := range map[string]func(*engine.Options){
 		"MaxPendingRequests": func(options *engine.Options) { options.MaxPendingRequests = 2 },
 		"MaxPendingBytes":    func(options *engine.Options) { options.MaxPendingBytes = 50 },
@@ -97,6 +101,7 @@ func TestRequestOverAdmissionLimitIsRefusedAtOnce(t *testing.T) {
 }
 
 func TestShardThatFillsAdmissionLimitBlocksNoOtherShard(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, func(options *engine.Options) { options.MaxPendingRequests = 2 })
 	c.Submit(1, c.BuildPut("admitted"))
 	c.Submit(1, c.BuildPut("admitted"))
@@ -106,6 +111,7 @@ func TestShardThatFillsAdmissionLimitBlocksNoOtherShard(t *testing.T) {
 }
 
 func TestFailedRequestsReleaseTheirAdmission(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.Partition(1)
 	for range 30 {
@@ -123,6 +129,7 @@ func TestFailedRequestsReleaseTheirAdmission(t *testing.T) {
 }
 
 func TestLimitedNodeHandsOverAndWritesContinue(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.nodes[1].engine.SetResourceLimit("memory is low")
 	leader := c.WaitForLeader(2, 3, 4, 5)
@@ -139,6 +146,7 @@ func TestLimitedNodeHandsOverAndWritesContinue(t *testing.T) {
 }
 
 func TestLimitedNodeReceivesNoNewDataUntilLimitEnds(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.nodes[5].engine.SetResourceLimit("memory is low")
 	c.Advance(settleDelay)
@@ -156,6 +164,7 @@ func TestLimitedNodeReceivesNoNewDataUntilLimitEnds(t *testing.T) {
 }
 
 func TestLimitedQuorumRefusesNewDataAndServesTheRest(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	for _, id := range allNodes[2:] {
 		c.nodes[id].engine.SetResourceLimit("disk is nearly full")

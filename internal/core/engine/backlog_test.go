@@ -80,6 +80,7 @@ func startClusterWithStalledCopy(t *testing.T, configure ...func(*engine.Options
 }
 
 func TestCatchUpConvergesUnderLargeWrites(t *testing.T) {
+	t.Parallel()
 	for name, counts := range map[string]struct{ writeCount, keyCount int }{
 		"small state": {32 * backlogTestValueCount, 1},
 		"large state": {80 * backlogTestValueCount, 25 * backlogTestValueCount},
@@ -96,6 +97,7 @@ func TestCatchUpConvergesUnderLargeWrites(t *testing.T) {
 }
 
 func TestEndlessStateCopiesRefuseNoWriteAndKeepNoBacklog(t *testing.T) {
+	t.Parallel()
 	c := startClusterWithStalledCopy(t)
 	for range 2 {
 		c.writeLargeValues(45*backlogTestValueCount, 1)
@@ -109,6 +111,7 @@ func TestEndlessStateCopiesRefuseNoWriteAndKeepNoBacklog(t *testing.T) {
 }
 
 func TestBacklogOutlastsLostMessages(t *testing.T) {
+	t.Parallel()
 	for delay := range 12 {
 		c := startClusterWithStalledCopy(t)
 		c.writeLargeValues(32*backlogTestValueCount, 1)
@@ -123,6 +126,7 @@ func TestBacklogOutlastsLostMessages(t *testing.T) {
 
 // The second member's state copy ends at a different entry of a segment in each run.
 func TestTwoMembersShareBacklog(t *testing.T) {
+	t.Parallel()
 	for extraCount := range 3 {
 		c := startClusterWithStalledCopy(t)
 		c.crash(4)
@@ -138,6 +142,7 @@ func TestTwoMembersShareBacklog(t *testing.T) {
 }
 
 func TestUnreadableBacklogCausesAnotherStateCopy(t *testing.T) {
+	t.Parallel()
 	c := startClusterWithStalledCopy(t)
 	c.writeLargeValues(32*backlogTestValueCount, 1)
 	c.Advance(settleDelay)
@@ -155,6 +160,7 @@ func (c *cluster) handOver(from, to quorum.NodeID) {
 }
 
 func TestStateCopyOutlastsChangesOfLeader(t *testing.T) {
+	t.Parallel()
 	c := startClusterWithStalledCopy(t)
 	for leader := quorum.NodeID(2); leader <= 4; leader++ {
 		c.handOver(leader-1, leader)
@@ -177,12 +183,14 @@ func TestStateCopyOutlastsChangesOfLeader(t *testing.T) {
 }
 
 func TestStateCopyOfDeadLeaderIsNotAwaited(t *testing.T) {
+	t.Parallel()
 	c := startClusterWithStalledCopy(t)
 	c.crash(1, 2)
 	c.expectWriteWithin(5*time.Second, 3, 4, 5)
 }
 
 func TestStateCopyOfSlowDeposedLeaderIsNotAwaited(t *testing.T) {
+	t.Parallel()
 	c := startClusterWithStalledCopy(t, enablePlanner)
 	c.nodes[1].flushDelay = 500 * time.Millisecond
 	c.Submit(1, c.BuildPut("slow"))
@@ -205,6 +213,7 @@ func (c *cluster) countSentStateCopies() (copyCount uint64) {
 
 // A sender with little bandwidth answers heartbeats in time, so it has no verdict.
 func TestStateCopyOfHealthyDeposedLeaderIsReplaced(t *testing.T) {
+	t.Parallel()
 	for slowSenderCount, timeout := range map[quorum.NodeID]time.Duration{1: 3 * time.Second, 2: 35 * time.Second} {
 		c := startClusterWithStalledCopy(t)
 		for sender := quorum.NodeID(1); sender <= slowSenderCount; sender++ {
@@ -220,6 +229,7 @@ func TestStateCopyOfHealthyDeposedLeaderIsReplaced(t *testing.T) {
 }
 
 func TestReplacedStateCopyCountsIfItEndsFirst(t *testing.T) {
+	t.Parallel()
 	c := startClusterWithStalledCopy(t)
 	c.nodes[2].stateCopiesStalled = true
 	c.handOver(1, 2)
@@ -241,6 +251,7 @@ func TestReplacedStateCopyCountsIfItEndsFirst(t *testing.T) {
 
 // The first copy has a lead of 10 MB, and gains 1 MB/s.
 func TestReplacementIsAbortedUnlessFaster(t *testing.T) {
+	t.Parallel()
 	for bytesPerSecond, expectsAbort := range map[int64]bool{1 << 20: true, 3 << 20: false} {
 		var headers [][]byte
 		c := startCluster(t, func(options *engine.Options) {
@@ -275,6 +286,7 @@ func TestReplacementIsAbortedUnlessFaster(t *testing.T) {
 
 // Each state copy takes 25 s, and each leadership 5 s.
 func TestCatchUpEndsUnderFrequentChangesOfLeader(t *testing.T) {
+	t.Parallel()
 	const copySeconds, leadershipSeconds, timeoutSeconds = 25, 5, 40
 	c := startClusterWithStalledCopy(t)
 	tasksBySecond, leader := map[int][]func(){}, quorum.NodeID(1)
@@ -299,6 +311,7 @@ func TestCatchUpEndsUnderFrequentChangesOfLeader(t *testing.T) {
 }
 
 func TestStateCopyOfDeposedLeaderReplacesNoLaterEntry(t *testing.T) {
+	t.Parallel()
 	c := startClusterWithStalledCopy(t)
 	c.Partition(1)
 	leader := c.WaitForLeader(2, 3, 4)
@@ -346,6 +359,7 @@ func writeBesideDistantMember(t *testing.T, delay time.Duration, bytesPerSecond 
 }
 
 func TestDistantMemberKeepsUpWithoutStateCopy(t *testing.T) {
+	t.Parallel()
 	c, _, readyPercent := writeBesideDistantMember(t, 300*time.Millisecond, 100<<20)
 	if count := c.nodes[1].engine.GetStatus().Counters.StateCopiesSent; count > 0 || readyPercent < 100 {
 		t.Fatalf("node 5 got %d state copies and was ready for %d%% of the last second, expected 0 and 100%%", count, readyPercent)
@@ -353,6 +367,7 @@ func TestDistantMemberKeepsUpWithoutStateCopy(t *testing.T) {
 }
 
 func TestSendWindowStaysSmallOnSaturatedLink(t *testing.T) {
+	t.Parallel()
 	const bytesPerSecond, maxQueuedBytes = 6 << 20, 3 << 20
 	if _, longestWait, _ := writeBesideDistantMember(t, 0, bytesPerSecond); longestWait > time.Second*maxQueuedBytes/bytesPerSecond {
 		t.Fatalf("a frame waited %v for the link, expected at most %d bytes before it", longestWait, maxQueuedBytes)

@@ -22,6 +22,7 @@ func (c *cluster) deleteKey(leader quorum.NodeID) {
 }
 
 func TestLimitedNodeLosesVotesAndRegainsThem(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, enablePlanner)
 	c.nodes[5].engine.SetResourceLimit("memory is low")
 	c.WaitUntil("node 5 has no votes", func() bool { return c.getStatus(1).Table.GetVotes(5) == 0 && !c.getStatus(1).Changing })
@@ -45,6 +46,7 @@ func TestLimitedNodeLosesVotesAndRegainsThem(t *testing.T) {
 }
 
 func TestFullShardLeaderIsIndependentOfTheLastLimitedNode(t *testing.T) {
+	t.Parallel()
 	leaders := map[quorum.NodeID]bool{}
 	for _, last := range allNodes[1:] {
 		c := startCluster(t, enablePlanner)
@@ -71,6 +73,7 @@ func TestFullShardLeaderIsIndependentOfTheLastLimitedNode(t *testing.T) {
 }
 
 func TestLimitedNodeReceivesDeletes(t *testing.T) {
+	t.Parallel()
 	for name, missedCount := range map[string]int{"from the log": 0, "from a state copy": 100} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
@@ -91,6 +94,7 @@ func TestLimitedNodeReceivesDeletes(t *testing.T) {
 }
 
 func TestRejectedPutsDoNotStoreValue(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.Put(1, largeValue)
 	for range 100 {
@@ -109,6 +113,7 @@ func TestRejectedPutsDoNotStoreValue(t *testing.T) {
 }
 
 func TestLimitedNodeExpiresOutcomesOfRejectedPuts(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.Put(1, largeValue)
 	const rejectedCount = 20
@@ -126,6 +131,7 @@ func TestLimitedNodeExpiresOutcomesOfRejectedPuts(t *testing.T) {
 }
 
 func TestLimitedNodeRecoversAfterRestart(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.start(5)
 	c.nodes[5].engine.SetResourceLimit("memory is low")
@@ -133,6 +139,7 @@ func TestLimitedNodeRecoversAfterRestart(t *testing.T) {
 }
 
 func TestLimitedNodeRewritesCheckpointOfDeletedData(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, func(options *engine.Options) { options.MinLogBytes = 1 << 20 })
 	getCheckpointCount := func() uint64 { return c.nodes[5].engine.GetStatus().Counters.Checkpoints }
 	for key := range 40 {
@@ -156,6 +163,7 @@ func TestLimitedNodeRewritesCheckpointOfDeletedData(t *testing.T) {
 }
 
 func TestHandoverEndsWhenNoPeerCanTakeOver(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.nodes[1].engine.BeginShutdown()
 	if c.nodes[1].engine.IsHandoverDone() {
@@ -173,6 +181,7 @@ func TestHandoverEndsWhenNoPeerCanTakeOver(t *testing.T) {
 }
 
 func TestCreationIsFlushedOnlyAfterItsBatch(t *testing.T) {
+	t.Parallel()
 	c := createCluster(t)
 	c.nodes[1].diskStalled = true
 	c.sendMap(allNodes...)
@@ -187,6 +196,7 @@ func TestCreationIsFlushedOnlyAfterItsBatch(t *testing.T) {
 
 // A leader behind the cut link finds no write quorum with capacity, while a limited node finds one.
 func TestLeadershipSettlesWhenNodesDisagreeOnCapacity(t *testing.T) {
+	t.Parallel()
 	for _, first := range allNodes {
 		for _, second := range allNodes[first:] {
 			c := startCluster(t, enablePlanner)

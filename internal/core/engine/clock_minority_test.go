@@ -23,6 +23,7 @@ func runWithWrongMinority(t *testing.T, clockError time.Duration, test func(c *p
 }
 
 func TestSlightlySlowMinorityCancelsNoAppliedWrite(t *testing.T) {
+	t.Parallel()
 	runWithWrongMinority(t, -50*time.Second, func(c *paymentCluster) {
 		resolve := c.buildResolve("applied", c.getUnixMs())
 		c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement("applied")), command.StatusOK)
@@ -32,6 +33,7 @@ func TestSlightlySlowMinorityCancelsNoAppliedWrite(t *testing.T) {
 }
 
 func TestSlightlyFastMinorityExpiresNoRequestIDEarly(t *testing.T) {
+	t.Parallel()
 	runWithWrongMinority(t, 50*time.Second, func(c *paymentCluster) {
 		put := c.BuildPut("1")
 		put.Key = c.from
@@ -43,6 +45,7 @@ func TestSlightlyFastMinorityExpiresNoRequestIDEarly(t *testing.T) {
 }
 
 func TestSlowHalfOfLiveClocksRefusesNoRequestID(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.crash(5)
 	c.nodes[1].clockErrorMs, c.nodes[2].clockErrorMs = -clockJump.Milliseconds(), -clockJump.Milliseconds()
@@ -51,6 +54,7 @@ func TestSlowHalfOfLiveClocksRefusesNoRequestID(t *testing.T) {
 }
 
 func TestFastHalfOfLiveClocksAdmitsNoFutureRequestID(t *testing.T) {
+	t.Parallel()
 	for _, fastNodes := range [][]quorum.NodeID{{1, 2}, {3, 4}} {
 		c := startCluster(t)
 		c.Put(1, "0")
@@ -68,6 +72,7 @@ func TestFastHalfOfLiveClocksAdmitsNoFutureRequestID(t *testing.T) {
 
 // After a reboot, two fast clocks of four look like two slow ones, so the request ID is admitted.
 func TestFutureRequestIDAdmittedAfterRebootAppliesOnce(t *testing.T) {
+	t.Parallel()
 	const lead = command.MaxRequestIDLead + 2*time.Minute
 	c := startCluster(t)
 	c.Put(1, "0")

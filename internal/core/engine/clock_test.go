@@ -23,6 +23,7 @@ func (c *cluster) buildIncrementAhead(lead time.Duration) command.Command {
 }
 
 func TestBriefJumpOfAllClocksLeavesNoTrace(t *testing.T) {
+	t.Parallel()
 	for _, jump := range []time.Duration{clockJump, -clockJump} {
 		c := startCluster(t)
 		c.Advance(2 * retention)
@@ -53,6 +54,7 @@ func TestBriefJumpOfAllClocksLeavesNoTrace(t *testing.T) {
 }
 
 func TestBootWithAllClocksAheadExpiresNothing(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.Put(1, "0")
 	first := c.buildIncrement()
@@ -69,6 +71,7 @@ func TestBootWithAllClocksAheadExpiresNothing(t *testing.T) {
 }
 
 func TestLongJumpOfAllNodeClocksRefusesNoWriteAfterItEnds(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.setAllClockErrors(clockJump)
 	c.Advance(2 * retention)
@@ -81,6 +84,7 @@ func TestLongJumpOfAllNodeClocksRefusesNoWriteAfterItEnds(t *testing.T) {
 }
 
 func TestLastingCorrectionOfAllClocksIsBelieved(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.Put(1, "0")
 	c.setAllClockErrors(clockJump)
@@ -90,6 +94,7 @@ func TestLastingCorrectionOfAllClocksIsBelieved(t *testing.T) {
 
 // A write waits for a quorum for some time, so it can be admitted during an outage and applied after it.
 func TestRequestIDFromTheFutureIsRefusedWithoutAgreedTime(t *testing.T) {
+	t.Parallel()
 	for name, isRestarted := range map[string]bool{"with an earlier agreement": false, "after a restart": true} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)

@@ -38,6 +38,7 @@ func (c *paymentCluster) repeatCaptureAcrossExpiry(hold command.Command) {
 }
 
 func TestClosingByRequestIDDoesNotDenyCaptureAtItsExpiry(t *testing.T) {
+	t.Parallel()
 	for version := protocol.Oldest; version <= protocol.Latest; version++ {
 		for _, requestRetention := range []time.Duration{retention, time.Hour} {
 			t.Run(fmt.Sprint("version ", version, " retention ", requestRetention), func(t *testing.T) {
@@ -51,6 +52,7 @@ func TestClosingByRequestIDDoesNotDenyCaptureAtItsExpiry(t *testing.T) {
 }
 
 func TestClosingDoesNotDenyCaptureDuringSweep(t *testing.T) {
+	t.Parallel()
 	const batchCount, batchSize = 100, 400
 	c := startPaymentCluster(t)
 	// These records make the sweep take several Advances.
@@ -68,6 +70,7 @@ func TestClosingDoesNotDenyCaptureDuringSweep(t *testing.T) {
 
 // A jump of the clocks suspends the expiry, but not that by an Advance which is in the log already.
 func TestClosingDoesNotDenyCaptureAcrossClockJump(t *testing.T) {
+	t.Parallel()
 	for jumpDelay := time.Duration(0); jumpDelay < time.Second; jumpDelay += 100 * time.Millisecond {
 		t.Run(jumpDelay.String(), func(t *testing.T) {
 			c := startPaymentCluster(t)

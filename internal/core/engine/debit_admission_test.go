@@ -18,6 +18,7 @@ func (c *paymentCluster) submitUnitTransfer(index int) *scripted.Request {
 }
 
 func TestCongestedLinkRefusesBeforeTheDebit(t *testing.T) {
+	t.Parallel()
 	const transferCount = 60
 	c := startPaymentCluster(t)
 	var credits []sentCredit
@@ -47,6 +48,7 @@ func (c *paymentCluster) suspectDestination() {
 }
 
 func TestIdleLinkToSilentDestinationMovesNothing(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	applied, hold := c.submitUnitTransfer(0), c.buildPayment(command.Transfer, "hold")
 	credit := c.takeCredit()
@@ -69,6 +71,7 @@ func TestIdleLinkToSilentDestinationMovesNothing(t *testing.T) {
 }
 
 func TestAnsweredProbeEndsTheSuspicion(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	c.suspectDestination()
 	for index, expectedKinds := range [][]command.Kind{{command.Get, command.Credit}, {command.Credit}} {
@@ -86,6 +89,7 @@ func TestAnsweredProbeEndsTheSuspicion(t *testing.T) {
 
 // The link's credit waits in the node's queue, behind those of another shard.
 func TestOverloadedDestinationIsNotReportedAsSilent(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	c.submitUnitTransfer(0)
 	sender := c.takeCredit().sender

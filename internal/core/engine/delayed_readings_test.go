@@ -22,6 +22,7 @@ func startWithEarlyExpiresAt(t *testing.T) (c *paymentCluster, expiresAtMs int64
 
 // The readings are behind from the first late one until the measured round trip has risen, so the onset varies.
 func TestSuddenNetworkDelayAdmitsNoCaptureAfterExpiresAt(t *testing.T) {
+	t.Parallel()
 	for onset := 80 * time.Millisecond; onset <= 160*time.Millisecond; onset += 20 * time.Millisecond {
 		t.Run(onset.String()+" before expires_at", func(t *testing.T) {
 			c, expiresAtMs := startWithEarlyExpiresAt(t)
@@ -41,6 +42,7 @@ func TestSuddenNetworkDelayAdmitsNoCaptureAfterExpiresAt(t *testing.T) {
 }
 
 func TestFastLeaderRefusesNoTimelyCapture(t *testing.T) {
+	t.Parallel()
 	c, _ := startWithEarlyExpiresAt(t)
 	c.setWallClockErrors(2*time.Second, 1)
 	c.Advance(900 * time.Millisecond)

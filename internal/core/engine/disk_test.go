@@ -24,6 +24,7 @@ func (c *cluster) writeKeys(count int) {
 
 // etcd issue 13766.
 func TestCrashAtEveryDiskOperationLeavesReplicasEqual(t *testing.T) {
+	t.Parallel()
 	for operationCount, finished := 0, false; !finished; operationCount++ {
 		c := startCluster(t, enableFrequentCheckpoints)
 		// Node 3 installs a state copy, appends, writes checkpoints and truncates its log.
@@ -49,6 +50,7 @@ func TestCrashAtEveryDiskOperationLeavesReplicasEqual(t *testing.T) {
 
 // Redis issue 8111.
 func TestNodeAcknowledgesNothingAfterFailedFlush(t *testing.T) {
+	t.Parallel()
 	for _, failing := range []quorum.NodeID{1, 3} {
 		c := startCluster(t)
 		c.Partition(1, 2, 3)
@@ -73,6 +75,7 @@ func TestNodeAcknowledgesNothingAfterFailedFlush(t *testing.T) {
 }
 
 func TestCorruptFileIsDetectedNeverServedAndRepaired(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		marker     string
 		isDetected func(*node) bool
@@ -119,6 +122,7 @@ func TestCorruptFileIsDetectedNeverServedAndRepaired(t *testing.T) {
 }
 
 func TestRandomBitFlipNeverChangesAnswer(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		c := startCluster(t, enableFrequentCheckpoints)
 		c.writeKeys(20)
@@ -133,6 +137,7 @@ func TestRandomBitFlipNeverChangesAnswer(t *testing.T) {
 
 // The reply is deferred and its batch completes in one iteration of the event loop, on an otherwise idle node.
 func TestReplyDeferredInSameIterationAsItsFlushIsSent(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.Partition(1, 2, 3)
 	c.Put(1, "new")

@@ -9,6 +9,7 @@ import (
 
 // Until the raise to protocol version 5 a hold has no expires_at, and package wallclock bounds its Capture.
 func TestHoldsAreTimelyAtVersion4(t *testing.T) {
+	t.Parallel()
 	kvtest.RunAtVersion(t, protocol.Version4,
 		TestOutageRightAfterHoldCountsTowardTimeout,
 		TestOutageOfMajorityCountsTowardTimeout,

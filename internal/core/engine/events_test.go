@@ -25,6 +25,7 @@ func (c *cluster) countEvents(kind event.Kind, subject quorum.NodeID, text strin
 }
 
 func TestEventsNameTheFailedLeader(t *testing.T) {
+	t.Parallel()
 	c, survivors := startCluster(t, enablePlanner), allNodes[1:]
 	c.crash(1)
 	c.Advance(3 * time.Second)
@@ -49,6 +50,7 @@ func TestEventsNameTheFailedLeader(t *testing.T) {
 }
 
 func TestUncommittedVoteChangeIsNoEvent(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	table := c.getStatus(1).Table
 	c.nodes[2].diskStalled, c.nodes[3].diskStalled, c.nodes[4].diskStalled = true, true, true
@@ -65,6 +67,7 @@ func TestUncommittedVoteChangeIsNoEvent(t *testing.T) {
 }
 
 func TestRollbackIsRecordedOnce(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	image := c.copyDisk(3, memfs.AsImage)
 	c.Put(1, "new")
@@ -77,6 +80,7 @@ func TestRollbackIsRecordedOnce(t *testing.T) {
 }
 
 func TestHaltIsRecordedOnce(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.nodes[3].engine.InspectReplica(dataShard).Halt("the reason")
 	c.Put(1, "new")

@@ -22,6 +22,7 @@ func (c *paymentCluster) expectRefusedCapture(leader quorum.NodeID, idempotencyK
 }
 
 func TestHoldAndItsRepeatsReturnExpiresAtWhileOpen(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t, enableFrequentCheckpoints)
 	hold := c.buildHold("a", time.Hour)
 	minMs := c.getUnixMs() + time.Hour.Milliseconds()
@@ -45,6 +46,7 @@ func TestHoldAndItsRepeatsReturnExpiresAtWhileOpen(t *testing.T) {
 }
 
 func TestExpiresAtFollowsRightClocks(t *testing.T) {
+	t.Parallel()
 	for name, prepare := range map[string]func(c *paymentCluster){
 		"leader's clock is fast": func(c *paymentCluster) { c.setWallClockErrors(time.Hour, 1, 2) },
 		"leader's clock is slow": func(c *paymentCluster) { c.setWallClockErrors(-time.Hour, 1, 2) },
@@ -68,6 +70,7 @@ func TestExpiresAtFollowsRightClocks(t *testing.T) {
 }
 
 func TestNetworkDelayDoesNotAdvanceExpiresAt(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	var hold *scripted.Request
 	var minMs int64
@@ -84,6 +87,7 @@ func TestNetworkDelayDoesNotAdvanceExpiresAt(t *testing.T) {
 }
 
 func TestLeaderCrashOnSlowNetworkRefusesNoTimelyCapture(t *testing.T) {
+	t.Parallel()
 	const timeout = 25 * time.Second
 	c := startPaymentCluster(t)
 	deadline := c.Now + timeout
@@ -95,6 +99,7 @@ func TestLeaderCrashOnSlowNetworkRefusesNoTimelyCapture(t *testing.T) {
 }
 
 func TestJumpOfAllClocksPastExpiresAtRefusesCaptureAndExpiresNothing(t *testing.T) {
+	t.Parallel()
 	c := startWithHold(t, time.Hour)
 	c.setWallClockErrors(2*time.Hour, allNodes...)
 	c.Advance(5 * time.Second)
@@ -105,6 +110,7 @@ func TestJumpOfAllClocksPastExpiresAtRefusesCaptureAndExpiresNothing(t *testing.
 }
 
 func TestTwoRightClocksPreventLateCaptureAfterPowerLoss(t *testing.T) {
+	t.Parallel()
 	const timeout = 30 * time.Second
 	c := startWithHold(t, timeout)
 	c.crash(allNodes...)
@@ -118,6 +124,7 @@ func TestTwoRightClocksPreventLateCaptureAfterPowerLoss(t *testing.T) {
 }
 
 func TestCallersClockCountsOnlyAfterOutage(t *testing.T) {
+	t.Parallel()
 	const timeout = 30 * time.Second
 	c := startWithHold(t, timeout)
 	c.ExpectStatus(c.submitByKey(1, c.buildHold("early", timeout)), command.StatusOK)
@@ -141,6 +148,7 @@ func TestCallersClockCountsOnlyAfterOutage(t *testing.T) {
 }
 
 func TestOneFastClockRefusesNoCaptureAfterPowerLoss(t *testing.T) {
+	t.Parallel()
 	c := startWithHold(t, time.Hour)
 	c.setWallClockErrors(2*time.Hour, 1)
 	c.start(allNodes...)
@@ -150,6 +158,7 @@ func TestOneFastClockRefusesNoCaptureAfterPowerLoss(t *testing.T) {
 }
 
 func TestClocksAtBackupChangeNoRestoredHold(t *testing.T) {
+	t.Parallel()
 	for _, wrongCount := range []int{2, 3, 5} {
 		for _, clockError := range []time.Duration{2 * time.Hour, -2 * time.Hour} {
 			t.Run(fmt.Sprint(wrongCount, " clocks are off by ", clockError), func(t *testing.T) {
@@ -168,6 +177,7 @@ func TestClocksAtBackupChangeNoRestoredHold(t *testing.T) {
 }
 
 func TestHoldThatWasDueAtBackupIsNotCapturedBesideSlowClocks(t *testing.T) {
+	t.Parallel()
 	const timeout = 20 * time.Second
 	c := startWithHold(t, timeout)
 	c.crash(1, 2, 3)
@@ -177,6 +187,7 @@ func TestHoldThatWasDueAtBackupIsNotCapturedBesideSlowClocks(t *testing.T) {
 }
 
 func TestTimeUntilRestoreCountsForCaptureAndNotForExpiry(t *testing.T) {
+	t.Parallel()
 	const timeout, restoreDelay = time.Minute, 40 * time.Second
 	for version := protocol.Oldest; version <= protocol.Latest; version++ {
 		t.Run(fmt.Sprint("backup of version ", version), func(t *testing.T) {
@@ -202,6 +213,7 @@ func TestTimeUntilRestoreCountsForCaptureAndNotForExpiry(t *testing.T) {
 }
 
 func TestHoldFromBeforeUpgradeIsNotCapturedLate(t *testing.T) {
+	t.Parallel()
 	const timeout = 40 * time.Second
 	for _, isRaisedAtRestart := range []bool{false, true} {
 		t.Run(fmt.Sprint("raised at the restart: ", isRaisedAtRestart), func(t *testing.T) {

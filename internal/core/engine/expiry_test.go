@@ -10,6 +10,7 @@ import (
 )
 
 func TestBacklogOfDueHoldsIsReleasedInBoundedSteps(t *testing.T) {
+	t.Parallel()
 	const holdCount, maxReleasesPerStep = 2000, 128
 	c := startPaymentCluster(t)
 	for index := range holdCount {
@@ -34,6 +35,7 @@ func TestBacklogOfDueHoldsIsReleasedInBoundedSteps(t *testing.T) {
 
 // A driver reads the time before it takes the requests, and can be paused in between.
 func TestHoldThatArrivesDuringPauseOfIterationDoesNotExpireEarly(t *testing.T) {
+	t.Parallel()
 	const timeout, pause = time.Second, 300 * time.Millisecond
 	runAtEachVersion(t, func(t *testing.T, c *paymentCluster) {
 		earlier, hold := c.buildPayment(command.Transfer, "earlier"), c.buildPayment(command.Transfer, "a")
@@ -56,6 +58,7 @@ func TestHoldThatArrivesDuringPauseOfIterationDoesNotExpireEarly(t *testing.T) {
 }
 
 func TestKeyThatArrivesDuringPauseOfIterationDoesNotExpireEarly(t *testing.T) {
+	t.Parallel()
 	const pause = 300 * time.Millisecond
 	c := startPaymentCluster(t)
 	c.ExpectStatus(c.submitByKey(1, c.buildHold("earlier", time.Second)), command.StatusOK)
@@ -75,6 +78,7 @@ func TestKeyThatArrivesDuringPauseOfIterationDoesNotExpireEarly(t *testing.T) {
 }
 
 func TestHoldExpiresUnderWritesInEveryIteration(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	hold := c.buildPayment(command.Transfer, "a")
 	hold.Transfer.HoldTimeoutMs = 1000

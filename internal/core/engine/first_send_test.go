@@ -32,6 +32,7 @@ func (c *paymentCluster) expectKeyCount(id quorum.NodeID, expected int64) {
 }
 
 func TestResendAfterRetentionIsRefusedByEveryLeader(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	increment := c.buildDatedIncrement("order")
 	first := c.ExpectStatus(c.submitByKey(1, increment), command.StatusOK)
@@ -47,6 +48,7 @@ func TestResendAfterRetentionIsRefusedByEveryLeader(t *testing.T) {
 }
 
 func TestDatedKeysExpireAfterRebootBesideDeadNodes(t *testing.T) {
+	t.Parallel()
 	for _, clockError := range []time.Duration{0, clockJump} {
 		c := startPaymentCluster(t)
 		leader := c.rebootBesideDeadNodes(clockError)
@@ -60,6 +62,7 @@ func TestDatedKeysExpireAfterRebootBesideDeadNodes(t *testing.T) {
 }
 
 func TestUndatedKeysExpireAfterRebootBesideDeadNodesAndAreNotCanceled(t *testing.T) {
+	t.Parallel()
 	for version, expectedCount := range map[protocol.Version]int64{protocol.Version4: 1, protocol.Version5: 0} {
 		c := startPaymentClusterAt(t, version)
 		leader := c.rebootBesideDeadNodes(-2 * time.Minute)

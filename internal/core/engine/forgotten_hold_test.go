@@ -21,6 +21,7 @@ func deriveClosing(kind command.Kind, hold command.Command) command.Command {
 }
 
 func TestRerunOfHoldWithDelayedCaptureDebitsOnce(t *testing.T) {
+	t.Parallel()
 	runAtEachVersion(t, func(t *testing.T, c *paymentCluster) {
 		hold := c.buildHold("a", time.Hour)
 		capture := deriveClosing(command.Capture, hold)
@@ -47,6 +48,7 @@ func TestRerunOfHoldWithDelayedCaptureDebitsOnce(t *testing.T) {
 }
 
 func TestClosingDoesNotDenyForgottenCapture(t *testing.T) {
+	t.Parallel()
 	for name, requestRetention := range map[string]time.Duration{"idempotency key": 0, "expired request ID": retention, "retained request ID": time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			runAtEachVersion(t, func(_ *testing.T, c *paymentCluster) {
@@ -70,6 +72,7 @@ func TestClosingDoesNotDenyForgottenCapture(t *testing.T) {
 }
 
 func TestClosingSparesHoldOfKeyWithEqualHash(t *testing.T) {
+	t.Parallel()
 	const prefix = "xmni1r0tMtC3k5iKkg7b2OCzO8MNfeRexY9NZCU1ImnKZulC"
 	runAtEachVersion(t, func(t *testing.T, c *paymentCluster) {
 		c.from = []byte(prefix + "Ne3tMnjwF0vMzRUg")

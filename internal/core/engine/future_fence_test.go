@@ -8,6 +8,7 @@ import (
 )
 
 func TestFenceFromFastClockWaitsForItsTime(t *testing.T) {
+	t.Parallel()
 	const lead = 5 * time.Second
 	c := startEmptyCluster(t)
 	c.ExpectStatus(c.Submit(1, buildRestoreStep(command.RestoreBegin)), command.StatusOK)
@@ -20,6 +21,7 @@ func TestFenceFromFastClockWaitsForItsTime(t *testing.T) {
 }
 
 func TestSlowLeaderAcceptsFenceWithCorrectTime(t *testing.T) {
+	t.Parallel()
 	c := startEmptyCluster(t)
 	c.nodes[1].clockErrorMs, c.nodes[2].clockErrorMs = -clockJump.Milliseconds(), -clockJump.Milliseconds()
 	c.crash(4, 5)

@@ -46,6 +46,7 @@ func (c *paymentCluster) restoreRecordsAfter(t *testing.T, id quorum.NodeID, del
 }
 
 func TestBackupRevivesNoOverdueHold(t *testing.T) {
+	t.Parallel()
 	const timeout = 20 * time.Second
 	restartWithSlowClocks := func(c *paymentCluster, ids ...quorum.NodeID) quorum.NodeID {
 		defer c.Advance(settleDelay)
@@ -121,6 +122,7 @@ func startWithHold(t *testing.T, timeout time.Duration) *paymentCluster {
 }
 
 func TestWrongWallClocksRefuseNoBackupWithoutOutage(t *testing.T) {
+	t.Parallel()
 	c := startWithHold(t, time.Hour)
 	c.crash(5)
 	c.setWallClockErrors(2*time.Hour, 1, 2)
@@ -129,6 +131,7 @@ func TestWrongWallClocksRefuseNoBackupWithoutOutage(t *testing.T) {
 }
 
 func TestWrongWallClocksShortenNoRestoredHold(t *testing.T) {
+	t.Parallel()
 	const timeout, outage = 30 * time.Second, 10 * time.Second
 	for _, test := range []struct {
 		errorBefore, errorAfter  time.Duration
@@ -155,6 +158,7 @@ func TestWrongWallClocksShortenNoRestoredHold(t *testing.T) {
 }
 
 func TestSlowWallClocksBeforeOutageShortenNoRestoredHold(t *testing.T) {
+	t.Parallel()
 	c := startWithHold(t, time.Hour)
 	c.crash(5)
 	c.Advance(3 * time.Second)
@@ -181,6 +185,7 @@ func (c *paymentCluster) expectNoCaptureUntilExpiry(timeout time.Duration) {
 }
 
 func TestBackupBesideSkewedClocksRevivesNoOverdueHold(t *testing.T) {
+	t.Parallel()
 	const timeout = 20 * time.Second
 	// Two running nodes have no quorum, as in a salvage.
 	for _, test := range []struct {
@@ -207,6 +212,7 @@ func TestBackupBesideSkewedClocksRevivesNoOverdueHold(t *testing.T) {
 }
 
 func TestBackupBesideSlowHalfOfClocksRevivesNoOverdueHold(t *testing.T) {
+	t.Parallel()
 	const timeout = 10 * time.Second
 	c := startWithHold(t, timeout)
 	c.crash(allNodes...)
@@ -220,6 +226,7 @@ func TestBackupBesideSlowHalfOfClocksRevivesNoOverdueHold(t *testing.T) {
 }
 
 func TestFastMinorityBeforePowerLossLengthensNoRestoredHold(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	c.setWallClockErrors(55*time.Second, 1, 2)
 	c.crash(allNodes...)
@@ -230,6 +237,7 @@ func TestFastMinorityBeforePowerLossLengthensNoRestoredHold(t *testing.T) {
 }
 
 func TestResetWallClocksLengthenNoRestoredHold(t *testing.T) {
+	t.Parallel()
 	const timeout = 20 * time.Second
 	c := startWithHold(t, timeout)
 	c.crash(allNodes...)
@@ -241,6 +249,7 @@ func TestResetWallClocksLengthenNoRestoredHold(t *testing.T) {
 }
 
 func TestRestoredHoldEndsCapturesOnTime(t *testing.T) {
+	t.Parallel()
 	const timeout, skew = time.Minute, 15 * time.Second
 	for name, advance := range map[string]func(c *paymentCluster, until time.Duration) quorum.NodeID{
 		"no fault": func(c *paymentCluster, until time.Duration) quorum.NodeID {

@@ -19,6 +19,7 @@ func (c *paymentCluster) expectExpiryAt(id quorum.NodeID, expectedTime time.Dura
 }
 
 func TestOutageRightAfterHoldCountsTowardTimeout(t *testing.T) {
+	t.Parallel()
 	const timeout = 10 * time.Second
 	c := startPaymentCluster(t)
 	startTime := c.Now
@@ -43,6 +44,7 @@ func (c *paymentCluster) restartMajority(duration time.Duration) {
 }
 
 func TestOutageOfMajorityCountsTowardTimeout(t *testing.T) {
+	t.Parallel()
 	const timeout = 15 * time.Second
 	for name, prepare := range map[string]func(c *paymentCluster){
 		"survivors have applied the hold":     func(c *paymentCluster) { c.Advance(settleDelay) },
@@ -60,6 +62,7 @@ func TestOutageOfMajorityCountsTowardTimeout(t *testing.T) {
 }
 
 func TestRestartedLeaderRejectsClosingAfterTimeout(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	c.ExpectStatus(c.submitByKey(1, c.buildHold("a", 8*time.Second)), command.StatusOK)
 	c.restartMajority(9 * time.Second)
@@ -72,6 +75,7 @@ func TestRestartedLeaderRejectsClosingAfterTimeout(t *testing.T) {
 
 // The wall clocks do not show the outage, so only the survivors' replies prevent the capture.
 func TestRestartedLeaderWithSlowWallClocksRejectsClosingAfterTimeout(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	c.ExpectStatus(c.submitByKey(1, c.buildHold("a", 8*time.Second)), command.StatusOK)
 	c.restartMajority(9 * time.Second)
@@ -84,6 +88,7 @@ func TestRestartedLeaderWithSlowWallClocksRejectsClosingAfterTimeout(t *testing.
 
 // A leader that knows nothing of the anchor continues from the last logged reading, which is old in an idle shard.
 func TestIdleTimeBeforeHoldDoesNotExtendItAfterPowerLoss(t *testing.T) {
+	t.Parallel()
 	const timeout = 2 * time.Second
 	c := startPaymentCluster(t)
 	c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement("earlier")), command.StatusOK)
@@ -112,6 +117,7 @@ func (c *paymentCluster) setWallClockErrors(clockError time.Duration, ids ...quo
 }
 
 func TestNoHoldIsCapturedLateAfterUncountedOutage(t *testing.T) {
+	t.Parallel()
 	const timeout = 20 * time.Second
 	for name, clockError := range map[string]time.Duration{"correct wall clocks": 0, "wall clocks are reset": -time.Hour} {
 		t.Run(name, func(t *testing.T) {
@@ -149,6 +155,7 @@ func (c *paymentCluster) expectCapture(leader quorum.NodeID, idempotencyKey stri
 }
 
 func TestUncountedOutageRefusesNoTimelyClosing(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	c.ExpectStatus(c.submitByKey(1, c.buildHold("long", time.Hour)), command.StatusOK)
 	c.ExpectStatus(c.submitByKey(1, c.buildHold("overdue", 20*time.Second)), command.StatusOK)
@@ -160,6 +167,7 @@ func TestUncountedOutageRefusesNoTimelyClosing(t *testing.T) {
 }
 
 func TestFastWallClocksAfterOutageExpireNoHold(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	c.ExpectStatus(c.submitByKey(1, c.buildHold("a", time.Hour)), command.StatusOK)
 	c.setWallClockErrors(24*time.Hour, 1, 2, 3)
@@ -176,6 +184,7 @@ func TestFastWallClocksAfterOutageExpireNoHold(t *testing.T) {
 }
 
 func TestSlowMinorityOfWallClocksAdmitsNoLateCapture(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	c.ExpectStatus(c.submitByKey(1, c.buildHold("a", 20*time.Second)), command.StatusOK)
 	c.crash(allNodes...)
@@ -188,6 +197,7 @@ func TestSlowMinorityOfWallClocksAdmitsNoLateCapture(t *testing.T) {
 }
 
 func TestSlowMajorityOfRunningClocksAdmitsNoLateCapture(t *testing.T) {
+	t.Parallel()
 	c := startWithHold(t, 20*time.Second)
 	c.crash(allNodes...)
 	c.Advance(20 * time.Second)
@@ -218,6 +228,7 @@ func (c *paymentCluster) openHoldsBeforePowerLoss(prepareRestart func()) quorum.
 }
 
 func TestFastMinorityBeforePowerLossAdmitsNoLateCapture(t *testing.T) {
+	t.Parallel()
 	for name, restart := range map[string]func(c *paymentCluster){
 		"nodes have heard all clocks":  func(*paymentCluster) {},
 		"nodes have heard only theirs": func(c *paymentCluster) { c.restartProcess(1, 2, 3) },
@@ -236,6 +247,7 @@ func TestFastMinorityBeforePowerLossAdmitsNoLateCapture(t *testing.T) {
 }
 
 func TestWrongMinorityBeforePowerLossMisleadsNoCaptureOrBackup(t *testing.T) {
+	t.Parallel()
 	for clockError, wrongNodes := range map[time.Duration][]quorum.NodeID{-2 * time.Hour: {1}, -3 * time.Hour: {1, 2}, 55 * time.Second: {1, 2}} {
 		t.Run(clockError.String(), func(t *testing.T) {
 			c := startPaymentCluster(t)

@@ -42,6 +42,7 @@ func (c *paymentCluster) expectClosingsExpire(closing command.Command, endFault 
 }
 
 func TestClosingAfterTimeoutIsRejectedAroundOutage(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		duration time.Duration
 		setFault func(faulty *node, isActive bool)
@@ -71,6 +72,7 @@ func TestClosingAfterTimeoutIsRejectedAroundOutage(t *testing.T) {
 
 // A driver reads the time before it takes the requests, and can be paused in between.
 func TestCaptureThatArrivesDuringPauseOfIterationIsRejected(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	c.ExpectStatus(c.submitByKey(1, c.buildHold("a", time.Second)), command.StatusOK)
 	c.Advance(800 * time.Millisecond)
@@ -87,6 +89,7 @@ func TestCaptureThatArrivesDuringPauseOfIterationIsRejected(t *testing.T) {
 }
 
 func TestClosingOfDueHoldDelaysNoOtherClosing(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	c.ExpectStatus(c.submitByKey(1, c.buildHold("due", 500*time.Millisecond)), command.StatusOK)
 	c.ExpectStatus(c.submitByKey(1, c.buildHold("open", 700*time.Millisecond)), command.StatusOK)

@@ -30,6 +30,7 @@ func (c *paymentCluster) waitForIdempotencyExpiry() {
 
 // With two of five nodes down, one wrong clock leaves the cluster without an agreed time.
 func TestOneWrongClockDoesNotMoveIdempotencyHorizon(t *testing.T) {
+	t.Parallel()
 	for _, clockError := range []time.Duration{-48 * time.Hour, 48 * time.Hour} {
 		t.Run(clockError.String(), func(t *testing.T) {
 			c := startPaymentCluster(t)
@@ -52,6 +53,7 @@ func TestOneWrongClockDoesNotMoveIdempotencyHorizon(t *testing.T) {
 }
 
 func TestBriefJumpOfAllClocksDoesNotMoveIdempotencyHorizon(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	c.clusterMap.RequestRetention = time.Minute
 	c.Advance(time.Minute)
@@ -66,6 +68,7 @@ func TestBriefJumpOfAllClocksDoesNotMoveIdempotencyHorizon(t *testing.T) {
 
 // No transfer has logged a stamp before this Void.
 func TestFirstVoidOfAShardDoesNotReportAForgottenKeyAsCanceled(t *testing.T) {
+	t.Parallel()
 	c := startPaymentClusterAt(t, protocol.Version4) // from version 5, Apply presumes nothing either
 	firstSentMs := c.getUnixMs()
 	c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement("applied")), command.StatusOK)
@@ -75,6 +78,7 @@ func TestFirstVoidOfAShardDoesNotReportAForgottenKeyAsCanceled(t *testing.T) {
 }
 
 func TestOutcomesExpireAfterRestartWithHalfOfPeersDead(t *testing.T) {
+	t.Parallel()
 	for _, clockError := range []time.Duration{0, clockJump} {
 		t.Run(clockError.String(), func(t *testing.T) {
 			c := startCluster(t)

@@ -11,6 +11,7 @@ import (
 
 // An open hold logs entries at this rate.
 func TestRareEntriesCauseFewFlushesBesideManyReplicas(t *testing.T) {
+	t.Parallel()
 	const shardCount, entryCount, entryInterval, maxFlushesPerEntry = 100, 10, 2 * time.Second, 15
 	for _, limitBlocks := range []int64{shardCount / 8, shardCount, 2 * shardCount} {
 		t.Run(fmt.Sprintf("%d blocks", limitBlocks), func(t *testing.T) {

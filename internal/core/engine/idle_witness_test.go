@@ -29,6 +29,7 @@ func startClusterWithUnneededWitness(t *testing.T) *cluster {
 }
 
 func TestReturningWitnessReportsNoRollbackOfIntactDisk(t *testing.T) {
+	t.Parallel()
 	c := startClusterWithUnneededWitness(t)
 	// Node 3 flushes no-ops that cannot commit, and sends their flush number to node 5.
 	c.crash(2)
@@ -48,6 +49,7 @@ func TestReturningWitnessReportsNoRollbackOfIntactDisk(t *testing.T) {
 
 // Node 3 drops its only reachable witness, and adds it again, before that has answered.
 func TestReturningWitnessExposesRollbackWithFirstAnswer(t *testing.T) {
+	t.Parallel()
 	c := startClusterWithUnneededWitness(t)
 	image := c.copyDisk(3, memfs.AsImage)
 	c.Put(1, "new")

@@ -10,6 +10,7 @@ import (
 // The first BeginImport is delayed until after its resend, the row and a client's write. Every node then restarts,
 // one of them from a state copy.
 func TestRepeatedImportUndoesNoWriteAfterDelayedBeginAndRestarts(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, enableFrequentCheckpoints)
 	beginRun := func(leader quorum.NodeID, arguments command.BeginImportArguments) uint64 {
 		state, err := command.DecodeImportRunState(c.ExpectStatus(c.Submit(leader, arguments.BuildCommand()), command.StatusOK).Value)

@@ -32,6 +32,7 @@ func (c *paymentCluster) restartAround(runOutage func(), ids ...quorum.NodeID) {
 }
 
 func TestOutageOfAllProcessesCountsWithoutWallClocks(t *testing.T) {
+	t.Parallel()
 	const timeout = 20 * time.Second
 	for _, clockError := range []time.Duration{-8 * time.Second, 0, time.Hour} {
 		t.Run(fmt.Sprint(clockError), func(t *testing.T) {
@@ -54,6 +55,7 @@ func TestOutageOfAllProcessesCountsWithoutWallClocks(t *testing.T) {
 
 // A suspension of the anchor's machine leaves its clock behind an inherited bound.
 func TestHeardClockOverridesInheritedBound(t *testing.T) {
+	t.Parallel()
 	c := startWithHold(t, time.Minute)
 	saved := c.nodes[2].engine.EncodeClocks()
 	c.restartProcess(2)
@@ -64,6 +66,7 @@ func TestHeardClockOverridesInheritedBound(t *testing.T) {
 
 // Without a quorum no later Advance invalidates the inherited bound.
 func TestHeardClockOverridesInheritedBoundWithoutQuorum(t *testing.T) {
+	t.Parallel()
 	c := startWithHold(t, time.Minute)
 	saved := c.nodes[2].engine.EncodeClocks()
 	c.crash(3, 4, 5)
@@ -74,6 +77,7 @@ func TestHeardClockOverridesInheritedBoundWithoutQuorum(t *testing.T) {
 }
 
 func TestRestartBesideSlowClocksRefusesNoRequestID(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	c.setWallClockErrors(-clockJump, 1, 2)
 	c.restartWithInheritedClocks(time.Second, 1, 2, 3)
@@ -81,6 +85,7 @@ func TestRestartBesideSlowClocksRefusesNoRequestID(t *testing.T) {
 }
 
 func TestRestartBesideFastClocksAdmitsNoFutureRequestID(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	c.setWallClockErrors(clockJump, 1, 2)
 	c.restartWithInheritedClocks(time.Second, 1, 2, 3, 4)
@@ -92,6 +97,7 @@ func TestRestartBesideFastClocksAdmitsNoFutureRequestID(t *testing.T) {
 }
 
 func TestCorrectionOfAllClocksDuringRestartRefusesNoRequestID(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	c.setAllClockErrors(-clockJump)
 	c.Advance(2 * retention)
@@ -101,6 +107,7 @@ func TestCorrectionOfAllClocksDuringRestartRefusesNoRequestID(t *testing.T) {
 }
 
 func TestKeysExpireAfterRestartWithHalfOfPeersDeadIfClocksConfirmAgreedTime(t *testing.T) {
+	t.Parallel()
 	for clockError, expectedCount := range map[time.Duration]int64{0: 0, -clockJump: 1, clockJump: 1} {
 		c := startPaymentCluster(t)
 		c.Advance(2 * retention)
@@ -127,6 +134,7 @@ func (c *paymentCluster) restartAfterSkip(duration time.Duration) {
 
 // A bound loses 0.1% of its age, which is 86 s after a day.
 func TestNoHoldIsCapturedLateAfterLongOutage(t *testing.T) {
+	t.Parallel()
 	const outage = 24 * time.Hour
 	for name, runOutage := range map[string]func(c *paymentCluster){
 		"all processes restart": func(c *paymentCluster) { c.restartAfterSkip(outage) },
@@ -159,6 +167,7 @@ func TestNoHoldIsCapturedLateAfterLongOutage(t *testing.T) {
 }
 
 func TestSalvageAfterLongOutageRevivesNoHold(t *testing.T) {
+	t.Parallel()
 	const outage = 24 * time.Hour
 	for _, version := range []protocol.Version{protocol.Oldest, protocol.Latest} {
 		for _, clockError := range []time.Duration{0, time.Hour} {
@@ -186,6 +195,7 @@ func TestSalvageAfterLongOutageRevivesNoHold(t *testing.T) {
 
 // The excess age of node 5's readings is what it sees if the anchor's machine was suspended while node 5 was down.
 func TestInheritedBoundFromBeforeHoldDoesNotExpireIt(t *testing.T) {
+	t.Parallel()
 	for _, running := range [][]quorum.NodeID{allNodes, {3, 4, 5}} {
 		for _, isCaughtUp := range []bool{false, true} {
 			c := startPaymentCluster(t)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestSlowDiskDoesNotProlongOutageAfterRestarts(t *testing.T) {
+	t.Parallel()
 	for _, flushDelay := range []time.Duration{300 * time.Millisecond, 800 * time.Millisecond, 1500 * time.Millisecond, 3 * time.Second, recoveryTimeout, 10 * time.Second} {
 		t.Run(flushDelay.String(), func(t *testing.T) {
 			c := startCluster(t)
@@ -26,6 +27,7 @@ func TestSlowDiskDoesNotProlongOutageAfterRestarts(t *testing.T) {
 
 // Node 5 grants the pre-vote, which needs no flush, and stalls at the vote.
 func TestStallDuringElectionDoesNotProlongOutage(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.Advance(time.Second)
 	c.setDisksStalled(true, 5)
@@ -36,6 +38,7 @@ func TestStallDuringElectionDoesNotProlongOutage(t *testing.T) {
 
 // At version 3 no entry names the second machine of node 3, so only the slow voters know that its disk is old.
 func TestSlowVotersAreNotOverruledByDiskThatRanElsewhere(t *testing.T) {
+	t.Parallel()
 	runAtEachVersion(t, func(_ *testing.T, c *paymentCluster) {
 		image, marker := c.copyDisk(3, memfs.AsImage), c.nodes[3].marker
 		c.crash(4, 5)
@@ -59,6 +62,7 @@ func TestSlowVotersAreNotOverruledByDiskThatRanElsewhere(t *testing.T) {
 }
 
 func TestRebootsBesideStalledDiskRecoverAlone(t *testing.T) {
+	t.Parallel()
 	for _, rebooted := range [][]quorum.NodeID{allNodes, {2, 3}, {2, 3, 4, 5}} {
 		for _, cut := range [][]quorum.NodeID{nil, {3}} {
 			t.Run(fmt.Sprintf("nodes %v reboot, node 2 is cut from %v", rebooted, cut), func(t *testing.T) {
@@ -83,6 +87,7 @@ func TestRebootsBesideStalledDiskRecoverAlone(t *testing.T) {
 
 // Node 5 never stores the entries that supersede the first machines of nodes 2 and 3, so it must not count as verified beside them.
 func TestObservedVoterStaysUnverifiedAcrossRestart(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	second, secondMarker := c.copyDisk(2, memfs.AsImage), c.nodes[2].marker
 	third, thirdMarker := c.copyDisk(3, memfs.AsImage), c.nodes[3].marker
@@ -106,6 +111,7 @@ func TestObservedVoterStaysUnverifiedAcrossRestart(t *testing.T) {
 // A stalled disk records nothing, so after a reboot node 4 cannot know that it revoked its verification, and the operator's word for it is true.
 // It does not cover the first disk of node 3, which would hide any write of its second machine.
 func TestTrustedDisksBesideOneDiskThatRanElsewhereHideNoWrite(t *testing.T) {
+	t.Parallel()
 	for name, stalled := range map[string][]quorum.NodeID{"node 5 is stalled too": {4, 5}, "node 5 is dead": {4}} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
@@ -135,6 +141,7 @@ func TestTrustedDisksBesideOneDiskThatRanElsewhereHideNoWrite(t *testing.T) {
 
 // Only the dead node 5 has the write, so the old disk of the observed node 4 must count as absent.
 func TestObservedOldDiskBesideDeadVoterHidesNoWrite(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.crash(2, 3)
 	first := c.copyDisk(1, memfs.AsImage)
@@ -154,6 +161,7 @@ func TestObservedOldDiskBesideDeadVoterHidesNoWrite(t *testing.T) {
 }
 
 func TestRebootsBesideFailedDiskRecoverAlone(t *testing.T) {
+	t.Parallel()
 	for _, rebooted := range [][]quorum.NodeID{allNodes, {2, 3, 4, 5}} {
 		t.Run(fmt.Sprint(rebooted), func(t *testing.T) {
 			runAtEachVersion(t, func(_ *testing.T, c *paymentCluster) {

@@ -3,6 +3,7 @@ package engine_test
 import "testing"
 
 func TestRestartWithAllNodesLimitedMovesNoVotes(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, enablePlanner)
 	epoch := c.getStatus(1).Table.Epoch
 	c.restartProcess(allNodes...)

@@ -28,6 +28,7 @@ func (c *paymentCluster) openHold(idempotencyKey string, to []byte) {
 }
 
 func TestVoidWaitsForPendingCapture(t *testing.T) {
+	t.Parallel()
 	for prefix, expected := range map[string]command.Reason{"to": command.ReasonHoldCaptured, "missing": command.ReasonDestinationNotFound} {
 		c := startPaymentCluster(t)
 		c.openHold("a", c.findKey(prefix, destinationShard))
@@ -46,6 +47,7 @@ func TestVoidWaitsForPendingCapture(t *testing.T) {
 
 // The script delivers the credit of a transfer that the source has lost, as after a rollback.
 func TestReusedSequenceStopsLinkUntilReset(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	transfer := c.submitByKey(1, c.buildPayment(command.Transfer, "a"))
 	credit := c.takeCredit()
@@ -74,6 +76,7 @@ func TestReusedSequenceStopsLinkUntilReset(t *testing.T) {
 }
 
 func TestStallOfLinkOutlastsLeaders(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	c.openHold("hold", c.to)
 	c.ExpectStatus(c.submitByKey(1, c.buildPayment(command.Transfer, "a")), command.StatusUnknown)

@@ -11,6 +11,7 @@ import (
 
 // PD issue 8204.
 func TestVotesAndLeadershipLeaveNodeWithStalledDisk(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, enablePlanner)
 	c.nodes[1].diskStalled = true
 	c.Submit(1, c.BuildPut("during the stall"))
@@ -22,6 +23,7 @@ func TestVotesAndLeadershipLeaveNodeWithStalledDisk(t *testing.T) {
 
 // etcd issue 9333, with real health verdicts.
 func TestReturningNodeDoesNotDeposeLeader(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, enablePlanner)
 	term := c.getStatus(1).Term
 	for range 5 {
@@ -38,6 +40,7 @@ func TestReturningNodeDoesNotDeposeLeader(t *testing.T) {
 
 // The Cloudflare outage of November 2020.
 func TestPartialPartitionCausesNoEndlessElections(t *testing.T) {
+	t.Parallel()
 	type link struct{ from, to quorum.NodeID }
 	for name, cutLinks := range map[string][]link{
 		"one link of the leader":       {{1, 2}, {2, 1}},
@@ -70,6 +73,7 @@ func TestPartialPartitionCausesNoEndlessElections(t *testing.T) {
 
 // TiKV issue 424. The replica package tests that one slow state copy suffices.
 func TestThrottledCatchUpConvergesInBoundedDisk(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, enableFrequentCheckpoints)
 	c.Partition(5)
 	c.writeKeys(20)
@@ -95,6 +99,7 @@ func TestThrottledCatchUpConvergesInBoundedDisk(t *testing.T) {
 }
 
 func TestLeaderThatNeedsWipedMemberStepsDown(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, enablePlanner)
 	for _, id := range []quorum.NodeID{3, 4} {
 		c.IsCut[1][id], c.IsCut[id][1] = true, true

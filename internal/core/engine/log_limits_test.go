@@ -39,6 +39,7 @@ func TestReplayOfALongLogKeepsOnlyItsEnd(t *testing.T) {
 }
 
 func TestCheckpointAfterReplayHasTheEntriesThatItApplied(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, func(options *engine.Options) { options.RetainedLogBudgetBytes = 1 })
 	c.Put(1, "new")
 	for range 2 { // The second batch follows the one with the last commit index.
@@ -58,6 +59,7 @@ func TestCheckpointAfterReplayHasTheEntriesThatItApplied(t *testing.T) {
 }
 
 func TestLogSizeCountsWholeBlocks(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	for range 50 {
 		c.Put(1, "v")
@@ -68,6 +70,7 @@ func TestLogSizeCountsWholeBlocks(t *testing.T) {
 }
 
 func TestLogOfManyShardsStaysNearItsLimit(t *testing.T) {
+	t.Parallel()
 	const shardCount, limitBytes = 100, 256 << 10
 	c := startManyShards(t, shardCount, func(options *engine.Options) { options.MinLogBytes = limitBytes })
 	writes := make([]*scripted.Request, 2000)
@@ -86,6 +89,7 @@ func TestLogOfManyShardsStaysNearItsLimit(t *testing.T) {
 }
 
 func TestIdleNodeStopsFlushingAndStillBoundsItsLog(t *testing.T) {
+	t.Parallel()
 	const shardCount = 50
 	// The bound is 480 bytes of batches per shard, and a memfs block holds 88.
 	const maxBlockCount = shardCount * 480 / 88
@@ -133,6 +137,7 @@ func TestShardsReleaseTheBuffersOfABurst(t *testing.T) {
 }
 
 func TestLinksDoNotMakeACheckpointOversized(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	reset := command.LinkReset{Epoch: 1}.BuildCommand()
 	reset.ShardCount = 10_000
@@ -152,6 +157,7 @@ func TestLinksDoNotMakeACheckpointOversized(t *testing.T) {
 }
 
 func TestStalledFollowerBoundsItsOpenBatch(t *testing.T) {
+	t.Parallel()
 	const shardCount, maxBatchBytes = 121, 72 << 20 // the open batch and the one in flight
 	c := startManyShards(t, shardCount)
 	// Only node 5 keeps the entries, beside the leader.

@@ -22,6 +22,7 @@ func corruptLogTails(c *cluster, fault memfs.SectorFault, victims ...quorum.Node
 
 // Nodes 4 and 5 are dead during the write, so no witness knows of its flushes.
 func TestCorruptLogTailsOfAllCopiesGiveNoStaleRead(t *testing.T) {
+	t.Parallel()
 	for fault := range memfs.SectorFaultCount {
 		c := startCluster(t)
 		c.crash(4, 5)
@@ -35,6 +36,7 @@ func TestCorruptLogTailsOfAllCopiesGiveNoStaleRead(t *testing.T) {
 }
 
 func TestCorruptLogTailsOfAMinorityAreRepaired(t *testing.T) {
+	t.Parallel()
 	for fault := range memfs.SectorFaultCount {
 		c := startCluster(t)
 		c.crash(4, 5)

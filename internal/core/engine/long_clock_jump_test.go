@@ -7,6 +7,7 @@ import (
 )
 
 func TestLongJumpOfClientAndNodeClocksRefusesNoWriteAfterItEnds(t *testing.T) {
+	t.Parallel()
 	for name, isAtBoot := range map[string]bool{"while running": false, "at a boot": true} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
@@ -47,6 +48,7 @@ func TestLongJumpOfClientAndNodeClocksRefusesNoWriteAfterItEnds(t *testing.T) {
 
 // Each cancellation of an old request ID splits a gap of the past, and a shard keeps only 16 gaps.
 func TestOldResolvesCloseNoGapOfJump(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.Put(1, "before")
 	c.setAllClockErrors(clockJump)

@@ -15,6 +15,7 @@ import (
 )
 
 func TestStateCopyWithImpossiblePositionsIsRefused(t *testing.T) {
+	t.Parallel()
 	for name, indexes := range map[string]struct{ base, config uint64 }{
 		"table is after the state":  {100, 200},
 		"next index would overflow": {math.MaxUint64, 1},
@@ -40,6 +41,7 @@ func TestStateCopyWithImpossiblePositionsIsRefused(t *testing.T) {
 }
 
 func TestTruncatedFrameChangesNoAnswer(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	errorCount := 0
 	c.intercept = func(sent frame) bool {
@@ -61,6 +63,7 @@ func TestTruncatedFrameChangesNoAnswer(t *testing.T) {
 }
 
 func TestLogWithImpossibleShardIDIsRefused(t *testing.T) {
+	t.Parallel()
 	// The first batch begins with its format, the length of its records, a record kind and shard 0.
 	batch := collectSamples(t).batches[0]
 	shardID := binary.AppendUvarint(nil, 1<<20)

@@ -7,6 +7,7 @@ import (
 )
 
 func TestEmptyReplicasVoteOnlyOnceTheirLossIsAccepted(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.Partition(2)
 	c.Put(1, "new")

@@ -24,6 +24,7 @@ func hideLastCopies(t *testing.T) *cluster {
 }
 
 func TestOldDiskBehindFlushMarkerHasLostState(t *testing.T) {
+	t.Parallel()
 	c := hideLastCopies(t)
 	c.restartProcess(1, 4, 5)
 	c.ExpectFlags(1, true, true)
@@ -34,6 +35,7 @@ func TestOldDiskBehindFlushMarkerHasLostState(t *testing.T) {
 }
 
 func TestUnverifiedDiskWaitsForVoterThatMayHaveNewerWrite(t *testing.T) {
+	t.Parallel()
 	c := hideLastCopies(t)
 	c.start(1)
 	c.restartProcess(4, 5)
@@ -54,6 +56,7 @@ func TestUnverifiedDiskWaitsForVoterThatMayHaveNewerWrite(t *testing.T) {
 }
 
 func TestProcessRestartDoesNotVerifyDiskThatWasUnverified(t *testing.T) {
+	t.Parallel()
 	c := hideLastCopies(t)
 	c.start(1)
 	c.Advance(settleDelay)
@@ -62,6 +65,7 @@ func TestProcessRestartDoesNotVerifyDiskThatWasUnverified(t *testing.T) {
 }
 
 func TestVerifiedReplicaDoesNotCountBeforeOthersAreSilent(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.crash(4, 5)
 	c.restartProcess(1, 2, 3)
@@ -72,6 +76,7 @@ func TestVerifiedReplicaDoesNotCountBeforeOthersAreSilent(t *testing.T) {
 }
 
 func TestPowerLossWithOneDeadVoterWaitsForIt(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.crash(5)
 	c.start(1, 2, 3, 4)
@@ -88,6 +93,7 @@ func TestPowerLossWithOneDeadVoterWaitsForIt(t *testing.T) {
 }
 
 func TestPowerLossWithTwoDeadVotersNeedsOperator(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.crash(4, 5)
 	c.start(1, 2, 3)
@@ -98,6 +104,7 @@ func TestPowerLossWithTwoDeadVotersNeedsOperator(t *testing.T) {
 }
 
 func TestIdlePeerFlushesWitnessNumber(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	image := c.copyDisk(3, memfs.AsImage)
 	// Node 5 hears only node 3, and has nothing to flush: it neither receives entries nor reaches a quorum.
@@ -113,6 +120,7 @@ func TestIdlePeerFlushesWitnessNumber(t *testing.T) {
 }
 
 func TestIdleNodesStopFlushingWitnessNumbers(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.Advance(time.Second)
 	flushCount := c.nodes[5].engine.GetStatus().Counters.Flushes
@@ -124,6 +132,7 @@ func TestIdleNodesStopFlushingWitnessNumbers(t *testing.T) {
 
 // An operator wrongly trusts an old disk, so the shard has two histories.
 func TestReplicaHaltsWhenLeaderContradictsCommittedEntry(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.Partition(4, 5)
 	image := c.copyDisk(3, memfs.AsImage)

@@ -6,6 +6,7 @@ import (
 )
 
 func TestMachinePacingNeedsASmallBusyMachineAndASlowNetwork(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		cpuCount            int
 		busyShare           float64

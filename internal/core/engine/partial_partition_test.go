@@ -28,6 +28,7 @@ func (c *cluster) countElections(observer quorum.NodeID, duration time.Duration)
 }
 
 func TestLeaderWithoutCapacityHandsOverAcrossCutLink(t *testing.T) {
+	t.Parallel()
 	for _, cut := range allNodes[1:] {
 		for _, hub := range listNodesExcept(1, cut) {
 			for _, isCutFirst := range []bool{false, true} {
@@ -57,6 +58,7 @@ func TestLeaderWithoutCapacityHandsOverAcrossCutLink(t *testing.T) {
 
 // Nodes 1 and 3 each miss the limit of one node, so each takes the other for a leader with capacity.
 func TestFullShardWithCutLinksSettles(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, enablePlanner)
 	c.CutLinks([]quorum.NodeID{1}, []quorum.NodeID{2})
 	c.CutLinks([]quorum.NodeID{3}, []quorum.NodeID{4})
@@ -70,6 +72,7 @@ func TestFullShardWithCutLinksSettles(t *testing.T) {
 
 // Only the hub reaches a write quorum, and it has missed writes. Node 1 leads at first.
 func TestStaleHubIsElected(t *testing.T) {
+	t.Parallel()
 	for _, hub := range allNodes {
 		for _, missedCount := range []int{1, 200} {
 			for _, isolation := range []time.Duration{300 * time.Millisecond, 3 * time.Second} {
@@ -98,6 +101,7 @@ func TestStaleHubIsElected(t *testing.T) {
 }
 
 func TestIneligibleHubKeepsLeading(t *testing.T) {
+	t.Parallel()
 	c, spokes := startCluster(t, enablePlanner), listNodesExcept(1)
 	c.CutLinks(spokes, spokes)
 	c.Advance(time.Second)
@@ -111,6 +115,7 @@ func TestIneligibleHubKeepsLeading(t *testing.T) {
 
 // The spokes have room and form a write quorum, but only the hub can be elected, and a leader stores every write.
 func TestLimitedHubRefusesNewData(t *testing.T) {
+	t.Parallel()
 	spokes := listNodesExcept(1)
 	for name, repair := range map[string]func(*cluster){
 		"links restored": func(c *cluster) { c.Heal() },
@@ -138,6 +143,7 @@ func TestLimitedHubRefusesNewData(t *testing.T) {
 }
 
 func TestLimitedLeaderWithSuccessorRefusesNoWrite(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, enablePlanner)
 	c.limitNodes(1)
 	for range 200 {

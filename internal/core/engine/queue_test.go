@@ -28,6 +28,7 @@ func (c *cluster) fillQueue() (accepted []*scripted.Request) {
 }
 
 func TestBurstIsStartedInOrderAndInBoundedIterations(t *testing.T) {
+	t.Parallel()
 	c := startQueueCluster(t)
 	leader := c.nodes[1]
 	countWrites := func() int { return int(leader.engine.GetStatus().Counters.Writes) }
@@ -55,6 +56,7 @@ func TestBurstIsStartedInOrderAndInBoundedIterations(t *testing.T) {
 }
 
 func TestPersistentBacklogIsBoundedAndMarked(t *testing.T) {
+	t.Parallel()
 	const iterationDuration, maxDelay = 5 * time.Millisecond, 100 * time.Millisecond
 	c := startQueueCluster(t)
 	var accepted []*scripted.Request
@@ -79,6 +81,7 @@ func TestPersistentBacklogIsBoundedAndMarked(t *testing.T) {
 
 // A credit arrives on the connection of its source's node, so it does not wait for the transfers of clients.
 func TestCreditOfAnotherConnectionPassesAFullQueue(t *testing.T) {
+	t.Parallel()
 	c := startQueueCluster(t)
 	queued := c.fillQueue()
 	credit, started := command.Command{Kind: command.Credit, Key: scripted.Key, Credit: command.CreditArguments{Amount: 1}}, &scripted.Request{}

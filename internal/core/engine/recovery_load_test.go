@@ -11,6 +11,7 @@ import (
 
 // An isolated node neither recovers nor campaigns, so its frames contain only recovery queries.
 func TestRecoveryQueriesOfManyShardsShareOneRate(t *testing.T) {
+	t.Parallel()
 	measureSentBytes := func(shardCount int) (sentBytes int) {
 		c := createCluster(t, func(options *engine.Options) { options.RecoveryTimeout = engine.DefaultOptions().RecoveryTimeout })
 		c.clusterMap.Shards = slices.Repeat([]placement.Shard{{Members: allNodes}}, shardCount)

@@ -19,6 +19,7 @@ func (n *node) scrubFiles() (damageCount int) {
 }
 
 func TestDamageOnAllIdleNodesIsRepairedFromMemory(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		fileName               string
 		firstOffset, stepBytes int

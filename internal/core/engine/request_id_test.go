@@ -8,6 +8,7 @@ import (
 )
 
 func TestOwnRequestIDIsAdmittedDespiteAWrongClock(t *testing.T) {
+	t.Parallel()
 	for _, clockError := range []time.Duration{15 * time.Minute, -15 * time.Minute} {
 		c := startCluster(t)
 		c.Put(1, "0")

@@ -25,6 +25,7 @@ func (c *cluster) rebootWithClockErrors(outage time.Duration, clockErrors ...tim
 }
 
 func TestClocksBehindAppliedRequestIDRefuseNoWriteAfterReboot(t *testing.T) {
+	t.Parallel()
 	for _, clockErrors := range [][]time.Duration{{0, -clockJump, -clockJump}, {-clockJump, -2 * clockJump, 0}} {
 		for _, idleTime := range []time.Duration{0, 3 * retention} { // the outcome is stored, or has expired
 			c := startCluster(t)
@@ -46,6 +47,7 @@ func TestClocksBehindAppliedRequestIDRefuseNoWriteAfterReboot(t *testing.T) {
 
 // The outage exceeds the clocks' error, so no applied request ID shows them to be slow.
 func TestSlowClocksRefuseNoRequestIDAfterLongOutage(t *testing.T) {
+	t.Parallel()
 	t.Run("reboot with two right clocks", func(t *testing.T) {
 		c := startCluster(t)
 		c.Put(c.rebootWithClockErrors(2*clockJump, -clockJump, -clockJump, 0, 0), "new")
@@ -68,6 +70,7 @@ func TestSlowClocksRefuseNoRequestIDAfterLongOutage(t *testing.T) {
 }
 
 func TestFutureRequestIDThatOneFastClockAdmitsAppliesOnce(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.Put(1, "0")
 	leader := c.rebootWithClockErrors(0, clockJump, -50*time.Second, -50*time.Second)
@@ -85,6 +88,7 @@ func TestFutureRequestIDThatOneFastClockAdmitsAppliesOnce(t *testing.T) {
 }
 
 func TestFirstSendFromTheFutureIsRefused(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	c.Advance(settleDelay)
 	for lead, expected := range map[time.Duration]command.Status{
@@ -105,6 +109,7 @@ func (c *paymentCluster) buildHoldAhead(lead time.Duration) command.Command {
 }
 
 func TestFastMinorityMakesNoClosedHoldLookMissing(t *testing.T) {
+	t.Parallel()
 	const lead = command.MaxRequestIDLead + 2*time.Minute
 	for _, clockErrors := range [][]time.Duration{{lead, lead, 0, 0}, {lead, lead, 0}} {
 		t.Run(fmt.Sprint(len(clockErrors), " nodes"), func(t *testing.T) {
@@ -126,6 +131,7 @@ func TestFastMinorityMakesNoClosedHoldLookMissing(t *testing.T) {
 }
 
 func TestSlowClockRefusesNoHoldAfterRestartOrBesideAgreedClocks(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	c.setWallClockErrors(-clockJump, 1)
 	c.restartWithInheritedClocks(time.Second, 1, 2, 3)

@@ -11,6 +11,7 @@ import (
 
 // The old leader logs a Capture that it cannot commit. Its successor cancels that Capture, and then fails too.
 func TestCanceledCaptureStaysCanceledAcrossLeaders(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	hold := c.buildHold("a", time.Hour)
 	capture := deriveClosing(command.Capture, hold)
@@ -32,6 +33,7 @@ func TestCanceledCaptureStaysCanceledAcrossLeaders(t *testing.T) {
 }
 
 func TestResolveOfCaptureAwaitsItsCredit(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	hold := c.buildHold("a", time.Hour)
 	capture := deriveClosing(command.Capture, hold)

@@ -13,6 +13,7 @@ import (
 
 // After a restart of all nodes, node 5 is dead and node 1 crashes more often than the recovery timeout.
 func TestCrashingVoterDoesNotBlockRestart(t *testing.T) {
+	t.Parallel()
 	const period = 3 * recoveryTimeout / 5
 	for name, test := range map[string]struct {
 		uptime                     time.Duration
@@ -61,6 +62,7 @@ func TestCrashingVoterDoesNotBlockRestart(t *testing.T) {
 }
 
 func TestVoterThatCannotStoreStateCopyDoesNotBlockRestart(t *testing.T) {
+	t.Parallel()
 	for _, isEmpty := range []bool{true, false} {
 		t.Run(fmt.Sprint("empty ", isEmpty), func(t *testing.T) {
 			c := startCluster(t, enableFrequentCheckpoints)

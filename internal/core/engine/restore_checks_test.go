@@ -19,6 +19,7 @@ func startEmptyCluster(t *testing.T) *cluster {
 }
 
 func TestLeaderRefusesFenceOutsideRestore(t *testing.T) {
+	t.Parallel()
 	c := startEmptyCluster(t)
 	write, fence := c.BuildPut("new"), command.FenceArguments{HorizonMs: c.getUnixMs() + time.Minute.Milliseconds()}.BuildCommand()
 	c.ExpectStatus(c.Submit(1, fence), command.StatusInvalid)
@@ -33,6 +34,7 @@ func TestLeaderRefusesFenceOutsideRestore(t *testing.T) {
 }
 
 func TestLeaderRefusesRestoreAfterCanceledRequestID(t *testing.T) {
+	t.Parallel()
 	c := startEmptyCluster(t)
 	expectRefusal := func(step command.RestoreStep) {
 		t.Helper()
@@ -57,6 +59,7 @@ func TestLeaderRefusesRestoreAfterCanceledRequestID(t *testing.T) {
 
 // The steps are those that every released tool sends.
 func TestRestoredShardCancelsNoWriteThatItMayHaveLost(t *testing.T) {
+	t.Parallel()
 	c := startEmptyCluster(t)
 	restoredAtMs, leadMs := c.getUnixMs(), (2 * time.Minute).Milliseconds()
 	for _, step := range []command.Command{buildRestoreStep(command.RestoreBegin), command.FenceArguments{HorizonMs: restoredAtMs}.BuildCommand(), buildRestoreStep(command.RestoreFinish)} {

@@ -8,6 +8,7 @@ import (
 
 // Every request ID is below the horizon, so a leader cannot tell a lost hold from one that its successor has opened.
 func TestDeposedLeaderOfRestoredShardRefusesNoClosing(t *testing.T) {
+	t.Parallel()
 	c := startEmptyCluster(t)
 	for _, step := range []command.Command{buildRestoreStep(command.RestoreBegin), command.FenceArguments{HorizonMs: c.getUnixMs()}.BuildCommand(), buildRestoreStep(command.RestoreFinish)} {
 		c.ExpectStatus(c.Submit(1, step), command.StatusOK)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestRestoredHoldExpiresWithSource(t *testing.T) {
+	t.Parallel()
 	const timeout, skew = 22 * time.Second, 5 * time.Second
 	c := startPaymentCluster(t)
 	deadline := c.Now + timeout

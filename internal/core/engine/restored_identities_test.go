@@ -16,6 +16,7 @@ func startRestoringCluster(t *testing.T) *cluster {
 
 // The horizons of a backup can cover the present time, from which the restore takes its own request IDs.
 func TestLeaderAdmitsRestoredKeyWithExpiredRequestID(t *testing.T) {
+	t.Parallel()
 	c := startRestoringCluster(t)
 	row := command.Command{
 		Kind: command.Import, Key: []byte("key"), Value: []byte("1"), Import: command.ImportArguments{BackupID: 1, Create: true},
@@ -28,6 +29,7 @@ func TestLeaderAdmitsRestoredKeyWithExpiredRequestID(t *testing.T) {
 
 // The steps are those of `restore --ignore-future-request-ids` in commit ef65440.
 func TestLeaderRefusesRestoreThatIgnoresRequestIDs(t *testing.T) {
+	t.Parallel()
 	c := startRestoringCluster(t)
 	for _, step := range []command.RestoreStep{command.RestoreHorizons, command.RestoreRequestHorizon} {
 		ignoring := command.RestoreArguments{Step: step, BackupID: 1, HorizonMs: c.getUnixMs() + time.Hour.Milliseconds()}
@@ -37,6 +39,7 @@ func TestLeaderRefusesRestoreThatIgnoresRequestIDs(t *testing.T) {
 }
 
 func TestRaiseKeepsHorizonOfForgottenKeys(t *testing.T) {
+	t.Parallel()
 	c := createCluster(t)
 	c.clusterMap.ProtocolVersion = protocol.Version4
 	c.clusterMap.IdempotencyRetention = 4 * time.Second

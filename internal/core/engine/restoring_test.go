@@ -8,6 +8,7 @@ import (
 
 // A write that enters the log becomes unknown if its leader loses the quorum.
 func TestRefusalsOfRestoreDoNotEnterTheLog(t *testing.T) {
+	t.Parallel()
 	c := createCluster(t)
 	c.sendMap(allNodes...)
 	c.waitForRecovery(allNodes...)

@@ -7,6 +7,7 @@ import (
 )
 
 func TestSalvageAppliesUncommittedEntriesOnlyToACopy(t *testing.T) {
+	t.Parallel()
 	c := startEmptyCluster(t)
 	c.Put(1, "committed")
 	c.Partition(1)

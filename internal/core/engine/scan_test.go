@@ -8,6 +8,7 @@ import (
 )
 
 func TestScanWaitsOnlyForEntriesThatCanChangeItsKeys(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	expectScanStatus := func(prefix []byte, expected command.Status) {
 		t.Helper()

@@ -9,6 +9,7 @@ import (
 )
 
 func TestMarkerOfFirstMachineDoesNotVerifyDiskThatRanElsewhere(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	image, marker := c.copyDisk(3, memfs.AsImage), c.nodes[3].marker
 	// Nodes 4 and 5 witness no flush of the second machine.
@@ -27,6 +28,7 @@ func TestMarkerOfFirstMachineDoesNotVerifyDiskThatRanElsewhere(t *testing.T) {
 }
 
 func TestMinorityOfOldDisksLosesNoWrite(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.crash(4, 5)
 	firstImage, secondImage := c.copyDisk(1, memfs.AsImage), c.copyDisk(2, memfs.AsImage)

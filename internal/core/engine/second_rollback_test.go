@@ -79,6 +79,7 @@ func (c rollbackCluster) expectOneCredit() {
 }
 
 func TestRollbackOfResetCreditsNoTransferTwice(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		isCopyStopped bool
 		clockErrorMs  int64
@@ -111,6 +112,7 @@ func TestRollbackOfResetCreditsNoTransferTwice(t *testing.T) {
 
 // The destination has since lost the other transfer, so it credits the suspended one when the leader asks again.
 func TestResetDoesNotRepeatCreditThatConfirmationDelivered(t *testing.T) {
+	t.Parallel()
 	c := startRollbackCluster(t, protocol.Latest)
 	c.deliverCredits()
 	c.saveDisks()()

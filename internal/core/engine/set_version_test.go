@@ -71,6 +71,7 @@ func (c *paymentCluster) finishDelivery(started command.Command, leader quorum.N
 
 // TestNewClusterRunsNoLegacyCode, in test/mutation, also runs this.
 func TestNewClusterStartsAtLatestVersion(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	c.ExpectStatus(c.SubmitToShard(1, quorum.SystemShard, c.BuildPut("map")), command.StatusOK)
 	c.finishDelivery(c.buildPayment(command.Transfer, "transfer"), 1)
@@ -90,6 +91,7 @@ func TestNewClusterStartsAtLatestVersion(t *testing.T) {
 }
 
 func TestIdleShardsSetVersionAndReplaceTheirCheckpoints(t *testing.T) {
+	t.Parallel()
 	c := startPaymentClusterAt(t, protocol.Version4)
 	c.Advance(5 * time.Second)
 	c.expectStoreVersion(sourceShard, protocol.Version4, allNodes...)
@@ -109,6 +111,7 @@ func TestIdleShardsSetVersionAndReplaceTheirCheckpoints(t *testing.T) {
 }
 
 func TestRestartBeforeCheckpointOfVersionStillWritesIt(t *testing.T) {
+	t.Parallel()
 	c := startPaymentClusterAt(t, protocol.Version4)
 	c.sendLatestVersion(1)
 	c.WaitUntil("node 1 has applied the SetVersion", func() bool {
@@ -123,6 +126,7 @@ func TestRestartBeforeCheckpointOfVersionStillWritesIt(t *testing.T) {
 }
 
 func TestLeaderWithOldMapWaitsForInheritedVersion(t *testing.T) {
+	t.Parallel()
 	c := startPaymentClusterAt(t, protocol.Version4)
 	followers := allNodes[1:]
 	for _, id := range followers {
@@ -163,6 +167,7 @@ func TestLeaderWithOldMapWaitsForInheritedVersion(t *testing.T) {
 }
 
 func TestVersionThatIsLostWithItsLeaderIsLoggedAgain(t *testing.T) {
+	t.Parallel()
 	c := startPaymentClusterAt(t, protocol.Version4)
 	c.Partition(1)
 	c.sendLatestVersion(1)
@@ -187,6 +192,7 @@ func TestVersionThatIsLostWithItsLeaderIsLoggedAgain(t *testing.T) {
 }
 
 func TestStateCopyCarriesVersion(t *testing.T) {
+	t.Parallel()
 	c := startPaymentClusterAt(t, protocol.Version4, func(options *engine.Options) { options.RetainedLogBytes = 1 << 10 })
 	c.Partition(5)
 	c.Advance(3 * time.Second)
@@ -207,6 +213,7 @@ func TestStateCopyCarriesVersion(t *testing.T) {
 }
 
 func TestPaymentsOutlastVersionAndRestart(t *testing.T) {
+	t.Parallel()
 	c := startPaymentClusterAt(t, protocol.Version4)
 	hold := c.buildLongHold("hold")
 	first := c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK)
@@ -233,6 +240,7 @@ func TestPaymentsOutlastVersionAndRestart(t *testing.T) {
 }
 
 func TestRestoreOutlastsVersion(t *testing.T) {
+	t.Parallel()
 	c := createCluster(t)
 	c.clusterMap.ProtocolVersion = protocol.Version4
 	c.sendMap(allNodes...)

@@ -34,6 +34,7 @@ func (c *paymentCluster) exhaustCancellations(leader quorum.NodeID) {
 }
 
 func TestSettlingIsAdmittedAtResourceLimit(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	put := c.BuildPut("1")
 	put.Key = c.findKey("other", sourceShard)
@@ -75,6 +76,7 @@ func TestSettlingIsAdmittedAtResourceLimit(t *testing.T) {
 }
 
 func TestRestoreAddsNoRecordsAtResourceLimit(t *testing.T) {
+	t.Parallel()
 	c := createCluster(t)
 	c.sendMap(allNodes...)
 	c.waitForRecovery(allNodes...)

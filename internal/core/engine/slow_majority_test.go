@@ -11,6 +11,7 @@ import (
 const slowFlushDelay = 800 * time.Millisecond
 
 func TestSlowDiskEndsLeadershipOnlyBesideFastQuorum(t *testing.T) {
+	t.Parallel()
 	for slowCount, expected := range map[int]bool{1: false, 2: false, 3: true} {
 		c := startCluster(t, enablePlanner)
 		for _, id := range allNodes[:slowCount] {
@@ -28,6 +29,7 @@ func TestSlowDiskEndsLeadershipOnlyBesideFastQuorum(t *testing.T) {
 
 // Nodes 2 and 3 campaign and reach the leader, but no other voter. The leader would step down by itself after 1 s.
 func TestLeaderOutlastsPreVoteThatElectsNobody(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, enablePlanner)
 	c.Put(1, "old")
 	c.Partition(4, 5)
@@ -38,6 +40,7 @@ func TestLeaderOutlastsPreVoteThatElectsNobody(t *testing.T) {
 }
 
 func TestReadInFlightOutlastsBriefLossOfQuorum(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.Put(1, "old")
 	c.Advance(settleDelay)

@@ -31,6 +31,7 @@ func (c *cluster) runWithNetworkDelay(delay, duration time.Duration, afterStep f
 
 // A reading that is delayed by over 500 ms does not confirm the earlier bound on the anchor's clock, but is a bound itself.
 func TestOutageAfterSlowNetworkDelaysExpiryByOneNetworkDelay(t *testing.T) {
+	t.Parallel()
 	const timeout, delay = 40 * time.Second, 600 * time.Millisecond
 	// The outage begins at each point between two Advances.
 	for slowTime := 8 * time.Second; slowTime < 10*time.Second; slowTime += 400 * time.Millisecond {

@@ -36,6 +36,7 @@ func (c *cluster) countSavepoints() (count int) {
 }
 
 func TestPauseDefersWritesUntilTheSavepoint(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	prepared := c.runSnapshotStep(1, buildPrepare(1))
 	put := c.Submit(1, c.BuildPut("deferred"))
@@ -53,6 +54,7 @@ func TestPauseDefersWritesUntilTheSavepoint(t *testing.T) {
 }
 
 func TestDeadCallerDelaysWritesOnlyByThePause(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	start := c.Now
 	prepared := c.runSnapshotStep(1, buildPrepare(1))
@@ -75,6 +77,7 @@ func TestDeadCallerDelaysWritesOnlyByThePause(t *testing.T) {
 }
 
 func TestNewLeaderReportsAWriteBetweenTheRounds(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	prepared := c.runSnapshotStep(1, buildPrepare(1))
 	c.Partition(1)
@@ -86,6 +89,7 @@ func TestNewLeaderReportsAWriteBetweenTheRounds(t *testing.T) {
 }
 
 func TestTwoReplicasKeepASavepointUntilItsLastLeaseEnds(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	c.runSnapshotStep(1, buildSavepoint(1, 1))
 	c.runSnapshotStep(1, buildSavepoint(2, 1))

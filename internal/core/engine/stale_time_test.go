@@ -11,6 +11,7 @@ import (
 )
 
 func TestFramesFromBeforePauseDoNotSetTimeBack(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	var delayed []frame
 	c.crash(1)
@@ -32,6 +33,7 @@ func TestFramesFromBeforePauseDoNotSetTimeBack(t *testing.T) {
 
 // A suspended machine's monotonic clock stops, so to its node all clocks seem to jump.
 func TestRefusalDuringPendingClockJumpIsNotFinal(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.setAllClockErrors(clockJump)
 	c.Advance(time.Second)
@@ -40,6 +42,7 @@ func TestRefusalDuringPendingClockJumpIsNotFinal(t *testing.T) {
 }
 
 func TestResolveCancelsNoAppliedWriteAfterClockCorrection(t *testing.T) {
+	t.Parallel()
 	const correction = time.Minute
 	c := startPaymentCluster(t)
 	c.Advance(2 * retention)
@@ -68,6 +71,7 @@ func (c *cluster) addDeadNodes() {
 }
 
 func TestSlowMinorityAfterRestartCancelsNoAppliedWrite(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	c.addDeadNodes()
 	c.shiftClocks(-2 * time.Minute)
@@ -79,6 +83,7 @@ func TestSlowMinorityAfterRestartCancelsNoAppliedWrite(t *testing.T) {
 }
 
 func TestFastMinorityMovesNoHorizon(t *testing.T) {
+	t.Parallel()
 	t.Run("undated key at version 4", func(t *testing.T) {
 		c := startPaymentClusterAt(t, protocol.Version4)
 		c.expectNoHorizonFromFastMinority(c.buildKeyedIncrement("applied"))
@@ -105,6 +110,7 @@ func (c *paymentCluster) expectNoHorizonFromFastMinority(write command.Command) 
 }
 
 func TestOutcomesExpireWithHalfOfPeersDead(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	c.Advance(2 * retention)
 	c.addDeadNodes()

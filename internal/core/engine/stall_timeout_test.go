@@ -21,6 +21,7 @@ func (f *stallTimeoutFixture) run(roundTrip, duration time.Duration) time.Durati
 func (f *stallTimeoutFixture) get() time.Duration { return f.probe.timeout.get() }
 
 func TestStallTimeoutFollowsALongerRoundTripOnlyAfterAWindow(t *testing.T) {
+	t.Parallel()
 	var f stallTimeoutFixture
 	for _, step := range []struct{ roundTrip, duration, expected time.Duration }{
 		{time.Millisecond, 3500 * time.Millisecond, 5 * time.Millisecond},

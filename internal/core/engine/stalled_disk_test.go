@@ -51,6 +51,7 @@ func (c *cluster) setDisksStalled(isStalled bool, ids ...quorum.NodeID) {
 }
 
 func TestStalledDiskDoesNotDelayElectionAfterRestarts(t *testing.T) {
+	t.Parallel()
 	for _, stalled := range allNodes[1:] {
 		for _, restarted := range allNodes[1:] {
 			if restarted == stalled {
@@ -75,6 +76,7 @@ func TestStalledDiskDoesNotDelayElectionAfterRestarts(t *testing.T) {
 }
 
 func TestLeaderThatNeedsStalledDiskStepsDown(t *testing.T) {
+	t.Parallel()
 	for name, cutFromNode5 := range map[string][]quorum.NodeID{"node 3 reaches a quorum": nil, "only node 4 reaches a quorum": {2, 3}} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
@@ -91,6 +93,7 @@ func TestLeaderThatNeedsStalledDiskStepsDown(t *testing.T) {
 
 // A leader is never silent to itself, so under quorum rule C it would wait for its own disk.
 func TestLeaderWithStalledDiskStepsDownForRestartedMembers(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.setDisksStalled(true, 1)
 	c.Put(1, "during the stall")
@@ -100,6 +103,7 @@ func TestLeaderWithStalledDiskStepsDownForRestartedMembers(t *testing.T) {
 }
 
 func TestLeaderWaitsOutRecoveryTimeoutBesideStalledDisk(t *testing.T) {
+	t.Parallel()
 	const longRecoveryTimeout = 15 * time.Second
 	c := startCluster(t, func(options *engine.Options) { options.RecoveryTimeout = longRecoveryTimeout })
 	c.setDisksStalled(true, 5)
@@ -110,6 +114,7 @@ func TestLeaderWaitsOutRecoveryTimeoutBesideStalledDisk(t *testing.T) {
 }
 
 func TestStalledMajorityExpiresWritesAndKeepsItsLeader(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	term := c.getStatus(1).Term
 	c.setDisksStalled(true, 3, 4, 5)
@@ -125,6 +130,7 @@ func TestStalledMajorityExpiresWritesAndKeepsItsLeader(t *testing.T) {
 }
 
 func TestElectionFollowsEndOfStallPromptly(t *testing.T) {
+	t.Parallel()
 	for stallDuration := 4 * time.Second; stallDuration < 16*time.Second; stallDuration += 1500 * time.Millisecond {
 		t.Run(stallDuration.String(), func(t *testing.T) {
 			c := startCluster(t)
@@ -141,6 +147,7 @@ func TestElectionFollowsEndOfStallPromptly(t *testing.T) {
 }
 
 func TestQuorumOfVerySlowDisksElectsAndCommits(t *testing.T) {
+	t.Parallel()
 	const flushDelay = 8 * time.Second
 	for name, testCase := range map[string]struct{ dead, slow, live, cut []quorum.NodeID }{
 		"all disks":                        {slow: allNodes, live: allNodes},
@@ -166,6 +173,7 @@ func TestQuorumOfVerySlowDisksElectsAndCommits(t *testing.T) {
 }
 
 func TestShortRecoveryTimeoutEnds(t *testing.T) {
+	t.Parallel()
 	for _, timeout := range []time.Duration{time.Nanosecond, time.Millisecond, 100 * time.Millisecond, 300 * time.Millisecond, 399 * time.Millisecond} {
 		for _, restarted := range []quorum.NodeID{1, 3} {
 			t.Run(fmt.Sprintf("%v, node %d", timeout, restarted), func(t *testing.T) {
@@ -179,6 +187,7 @@ func TestShortRecoveryTimeoutEnds(t *testing.T) {
 }
 
 func TestRecoveryTimeoutOffWaitsForStalledVoter(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, func(options *engine.Options) { options.RecoveryTimeout = 0 })
 	c.setDisksStalled(true, 5)
 	c.restartProcess(2, 3)

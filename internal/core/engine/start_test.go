@@ -21,6 +21,7 @@ func (c *cluster) expectNoShards(ids ...quorum.NodeID) {
 }
 
 func TestEmptyNodeNeverInitializesItself(t *testing.T) {
+	t.Parallel()
 	// A map that a node has joined or left is not an init, even with the right boot IDs.
 	for _, other := range []placement.Node{{}, {InitBootID: 1, State: placement.Draining}, {InitBootID: 1, State: placement.Removed}} {
 		c := createCluster(t)
@@ -35,6 +36,7 @@ func TestEmptyNodeNeverInitializesItself(t *testing.T) {
 }
 
 func TestLaterMapWithInitialPlacementCreatesShardsOnlyOnce(t *testing.T) {
+	t.Parallel()
 	c := createCluster(t)
 	c.sendMap(1, 2)
 	c.Advance(2 * recoveryTimeout)
@@ -49,6 +51,7 @@ func TestLaterMapWithInitialPlacementCreatesShardsOnlyOnce(t *testing.T) {
 }
 
 func TestInterruptedInitResumes(t *testing.T) {
+	t.Parallel()
 	c := createCluster(t)
 	c.sendMap(1, 2)
 	c.Advance(2 * recoveryTimeout)
@@ -61,6 +64,7 @@ func TestInterruptedInitResumes(t *testing.T) {
 
 // RethinkDB issue 5289.
 func TestWipedNodesIgnoreReplayedInit(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.Partition(3, 4, 5)
 	for _, id := range []quorum.NodeID{3, 4, 5} {
@@ -72,6 +76,7 @@ func TestWipedNodesIgnoreReplayedInit(t *testing.T) {
 
 // Only the boot ID guards a later map with the initial placement, as after an address change.
 func TestWipedNodesIgnoreLaterMapWithInitialPlacement(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	next := *c.clusterMap
 	next.Version, c.clusterMap = 2, &next
@@ -85,12 +90,14 @@ func TestWipedNodesIgnoreLaterMapWithInitialPlacement(t *testing.T) {
 }
 
 func TestRepeatedInitKeepsData(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.sendMap(allNodes...)
 	c.expectValue("old", allNodes...)
 }
 
 func TestCopiedDirectoriesBlockUntilOperatorClearsMarks(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	for _, id := range allNodes {
 		c.replaceDisk(id, c.copyDisk(id, memfs.AsCopy))
@@ -112,6 +119,7 @@ func TestCopiedDirectoriesBlockUntilOperatorClearsMarks(t *testing.T) {
 }
 
 func TestOneCopiedDirectoryRecoversWithoutOperator(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	backup := c.copyDisk(3, memfs.AsCopy)
 	c.Put(1, "new")
@@ -122,6 +130,7 @@ func TestOneCopiedDirectoryRecoversWithoutOperator(t *testing.T) {
 }
 
 func TestClearingMarksDoesNotMakeEmptyNodeCount(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.Partition(4, 5)
 	c.Put(1, "new")
@@ -133,6 +142,7 @@ func TestClearingMarksDoesNotMakeEmptyNodeCount(t *testing.T) {
 }
 
 func TestReplyToEarlierIncarnationDoesNotConfirmRead(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	var delayed []frame
 	c.intercept = func(sent frame) bool {
@@ -155,6 +165,7 @@ func TestReplyToEarlierIncarnationDoesNotConfirmRead(t *testing.T) {
 }
 
 func TestWipedNodeAwaitsItsReplicas(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	expected := len(c.nodes[5].engine.GetStatus().Shards)
 	c.Partition(5)

@@ -35,6 +35,7 @@ func (c *cluster) putOtherKey(leader quorum.NodeID, value string) {
 }
 
 func TestLoadingReplicaAcknowledgesButServesNothing(t *testing.T) {
+	t.Parallel()
 	c := startClusterWithLoadingReplica(t)
 	c.Partition(3, 4)
 	c.putOtherKey(1, "acknowledged by node 5")
@@ -52,6 +53,7 @@ func TestLoadingReplicaAcknowledgesButServesNothing(t *testing.T) {
 }
 
 func TestLoadingReplicaDoesNotLead(t *testing.T) {
+	t.Parallel()
 	c := startClusterWithLoadingReplica(t)
 	c.Partition(3, 4)
 	c.putOtherKey(1, "only node 5 can win the next election")
@@ -66,6 +68,7 @@ func TestLoadingReplicaDoesNotLead(t *testing.T) {
 }
 
 func TestLoadingReplicaKeepsItsCheckpointThroughRepairAndRestart(t *testing.T) {
+	t.Parallel()
 	c := startClusterWithLoadingReplica(t)
 	loading := c.nodes[5].engine
 	loading.RepairDamage(storage.Damage{CheckpointID: loading.InspectReplica(dataShard).GetCheckpointID(), TruncateTo: loading.GetStatus().Counters.Flushes + 1})
@@ -76,6 +79,7 @@ func TestLoadingReplicaKeepsItsCheckpointThroughRepairAndRestart(t *testing.T) {
 }
 
 func TestUnreadableStateCopyCountsAsLostState(t *testing.T) {
+	t.Parallel()
 	c := startClusterWithLoadingReplica(t)
 	c.nodes[5].finishStateLoad(false)
 	if state := c.nodes[5].engine.InspectReplica(dataShard).Inspect(); !state.Recovering || !state.Lost {

@@ -20,6 +20,7 @@ func (c *cluster) suspendMachines(duration time.Duration, ids ...quorum.NodeID) 
 
 // Nodes 4 and 5 miss the suspension of the anchor, node 1, so their bounds on its clock are too high by more than the hold's timeout.
 func TestBoundFromBeforeSuspensionExpiresNoLaterHold(t *testing.T) {
+	t.Parallel()
 	const suspension, timeout = 30 * time.Second, 25 * time.Second
 	isolations := map[string]func(c *paymentCluster){
 		"partition":         func(c *paymentCluster) { c.Partition(4, 5) },
@@ -54,6 +55,7 @@ func TestBoundFromBeforeSuspensionExpiresNoLaterHold(t *testing.T) {
 
 // Nodes 4 and 5 hear the anchor after its suspension, but it does not hear them, so their earlier bounds stay.
 func TestUnconfirmedBoundIsNotInherited(t *testing.T) {
+	t.Parallel()
 	c := startWithHold(t, time.Hour)
 	c.Advance(3 * time.Second)
 	c.intercept = func(sent frame) bool { return sent.from >= 4 && sent.to <= 3 }
@@ -71,6 +73,7 @@ func TestUnconfirmedBoundIsNotInherited(t *testing.T) {
 
 // Nodes 4 and 5 never hear the anchor. They follow node 2, and count from the readings that it logs.
 func TestLoggedReadingFromBeforeSuspensionExpiresNoLaterHold(t *testing.T) {
+	t.Parallel()
 	c := startWithHold(t, time.Hour)
 	c.handOver(1, 2)
 	c.CutLinks([]quorum.NodeID{1}, []quorum.NodeID{4, 5})
@@ -90,6 +93,7 @@ func TestLoggedReadingFromBeforeSuspensionExpiresNoLaterHold(t *testing.T) {
 
 // The survivors' bounds are not used, so the wall time must prevent the late capture.
 func TestNoHoldIsCapturedLateAfterPartitionAndOutage(t *testing.T) {
+	t.Parallel()
 	const timeout = 20 * time.Second
 	c := startPaymentCluster(t)
 	c.Partition(4, 5)
@@ -112,6 +116,7 @@ func TestNoHoldIsCapturedLateAfterPartitionAndOutage(t *testing.T) {
 }
 
 func TestOutageCountsIfOneSurvivorHeardTheAnchor(t *testing.T) {
+	t.Parallel()
 	const timeout = 20 * time.Second
 	c := startPaymentCluster(t)
 	c.Partition(5)

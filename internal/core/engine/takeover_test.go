@@ -88,6 +88,7 @@ func containsKind(messages []replica.Message, kind replica.MessageKind) bool {
 }
 
 func TestSuccessorReplacesPausedLeaderAndKeepsLeading(t *testing.T) {
+	t.Parallel()
 	s := startTakeoverSchedule(t)
 	write := s.BuildPut("new")
 	s.pause(1)
@@ -110,6 +111,7 @@ func TestSuccessorReplacesPausedLeaderAndKeepsLeading(t *testing.T) {
 }
 
 func TestShardWithoutRequestsKeepsPausedLeader(t *testing.T) {
+	t.Parallel()
 	s := startTakeoverSchedule(t)
 	s.pause(1)
 	s.Advance(3 * takeoverDuration)
@@ -117,6 +119,7 @@ func TestShardWithoutRequestsKeepsPausedLeader(t *testing.T) {
 }
 
 func TestLeaderThatAnswersItsProbeCostsNoPoll(t *testing.T) {
+	t.Parallel()
 	s := startTakeoverSchedule(t)
 	if result := s.expectPromptly(s.Submit(s.successor, s.BuildPut("new")), command.StatusRedirect); result.Leader != 1 || result.Successor != s.successor {
 		t.Fatalf("the redirect names leader %d and successor %d, expected 1 and %d", result.Leader, result.Successor, s.successor)
@@ -127,6 +130,7 @@ func TestLeaderThatAnswersItsProbeCostsNoPoll(t *testing.T) {
 }
 
 func TestOneBadLinkDeposesNobody(t *testing.T) {
+	t.Parallel()
 	s := startTakeoverSchedule(t)
 	s.CutLinks([]quorum.NodeID{1}, []quorum.NodeID{s.successor})
 	s.expectPromptly(s.Submit(s.successor, s.BuildPut("new")), command.StatusRedirect)
@@ -134,6 +138,7 @@ func TestOneBadLinkDeposesNobody(t *testing.T) {
 }
 
 func TestSuccessorDoesNotBlameLeaderForItsOwnPause(t *testing.T) {
+	t.Parallel()
 	s := startTakeoverSchedule(t)
 	// The pause begins after the successor has read its clock, and before its probe leaves.
 	s.isIntercepted = func(sent frame, _ []replica.Message) bool { return sent.from == s.successor }
@@ -149,6 +154,7 @@ func TestSuccessorDoesNotBlameLeaderForItsOwnPause(t *testing.T) {
 }
 
 func TestDelayedFramesDoNotDefendTheLeader(t *testing.T) {
+	t.Parallel()
 	const delaySteps = 30
 	s := startTakeoverSchedule(t)
 	s.isIntercepted = func(sent frame, _ []replica.Message) bool { return sent.from == 1 }
@@ -169,6 +175,7 @@ func TestDelayedFramesDoNotDefendTheLeader(t *testing.T) {
 }
 
 func TestFollowerPassesWriteToSuccessorOfStalledLeader(t *testing.T) {
+	t.Parallel()
 	s := startTakeoverSchedule(t)
 	s.Advance(settleDelay)
 	s.pause(1)
@@ -181,6 +188,7 @@ func TestFollowerPassesWriteToSuccessorOfStalledLeader(t *testing.T) {
 }
 
 func TestReadOfUnsettledKeyStartsTakeover(t *testing.T) {
+	t.Parallel()
 	s := startTakeoverSchedule(t)
 	s.Put(1, "new") // the commit index has not left the leader yet
 	s.pause(1)
@@ -191,6 +199,7 @@ func TestReadOfUnsettledKeyStartsTakeover(t *testing.T) {
 }
 
 func TestNewLeaderStartsAppendsAtTheVotersPositions(t *testing.T) {
+	t.Parallel()
 	s := startTakeoverSchedule(t)
 	s.Put(1, "only on the eager quorum")
 	if !slices.ContainsFunc(s.others, func(id quorum.NodeID) bool { return s.getStatus(id).Last != s.getStatus(1).Last }) {
@@ -207,6 +216,7 @@ func TestNewLeaderStartsAppendsAtTheVotersPositions(t *testing.T) {
 }
 
 func TestSuccessorThatIsBehindPassesTheTakeoverOn(t *testing.T) {
+	t.Parallel()
 	s := startTakeoverSchedule(t)
 	s.Advance(settleDelay)
 	// The leader's hedge commits this write without the successor, before the leader names another.
@@ -226,6 +236,7 @@ func TestSuccessorThatIsBehindPassesTheTakeoverOn(t *testing.T) {
 
 // The voters have agreed to the poll, and then acknowledge a write of the leader, which has woken.
 func TestPollIsNoVote(t *testing.T) {
+	t.Parallel()
 	s := startTakeoverSchedule(t)
 	s.pause(1)
 	s.isIntercepted = func(sent frame, messages []replica.Message) bool {
@@ -244,6 +255,7 @@ func TestPollIsNoVote(t *testing.T) {
 }
 
 func TestTakeoverWaitsForFlushedVotes(t *testing.T) {
+	t.Parallel()
 	s := startTakeoverSchedule(t)
 	s.Advance(settleDelay)
 	s.pause(1)
@@ -258,6 +270,7 @@ func TestTakeoverWaitsForFlushedVotes(t *testing.T) {
 }
 
 func TestRecoveringVotersStartNoTakeover(t *testing.T) {
+	t.Parallel()
 	s := startTakeoverSchedule(t)
 	s.Advance(settleDelay)
 	s.pause(1)
@@ -270,6 +283,7 @@ func TestRecoveringVotersStartNoTakeover(t *testing.T) {
 }
 
 func TestStalledFollowerLeavesTheEagerQuorum(t *testing.T) {
+	t.Parallel()
 	s := startTakeoverSchedule(t)
 	s.pause(s.successor)
 	s.Put(1, "hedged")

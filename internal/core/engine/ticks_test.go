@@ -52,6 +52,7 @@ func (c *cluster) expectFewShardTicks(ids ...quorum.NodeID) {
 
 // A sweep of 4,000 shards takes 5 s, so it cannot stand in for the events that must activate them.
 func TestIdleShardsAreNotTickedAndStillReact(t *testing.T) {
+	t.Parallel()
 	c := startManyShards(t, 4000)
 	c.expectFewShardTicks(1, 2)
 
@@ -72,6 +73,7 @@ func TestIdleShardsAreNotTickedAndStillReact(t *testing.T) {
 }
 
 func TestLogForDeadMemberStaysWithinNodeBudget(t *testing.T) {
+	t.Parallel()
 	const shardCount, budgetBytes, valueBytes = 32, 1 << 20, 8 << 10
 	c := startManyShards(t, shardCount, func(options *engine.Options) { options.RetainedLogBudgetBytes = budgetBytes })
 	c.crash(5)

@@ -8,6 +8,7 @@ import (
 
 // The refusal for a silent destination says that nothing was debited, which is false for a resend.
 func TestSilentDestinationDoesNotRefuseResends(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	finished, pending := c.buildPayment(command.Transfer, "finished"), c.buildPayment(command.Transfer, "pending")
 	first := c.submitByKey(1, finished)

@@ -100,6 +100,7 @@ func (c *paymentCluster) waitForSettlement(id quorum.NodeID) {
 }
 
 func TestTransferIsAnsweredOnlyOnceCredited(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	transfer := c.submitByKey(1, c.buildPayment(command.Transfer, "a"))
 	credit := c.takeCredit()
@@ -118,6 +119,7 @@ func TestTransferIsAnsweredOnlyOnceCredited(t *testing.T) {
 }
 
 func TestUncommittedDebitIsNotDelivered(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	c.Partition(1)
 	c.submitByKey(1, c.buildPayment(command.Transfer, "a"))
@@ -129,6 +131,7 @@ func TestUncommittedDebitIsNotDelivered(t *testing.T) {
 }
 
 func TestNewLeaderSpreadsItsCreditsOverTicks(t *testing.T) {
+	t.Parallel()
 	const transferCount, creditsPerTick = 30, 8
 	c := startPaymentCluster(t, func(options *engine.Options) { options.MaxIterationWeight = creditsPerTick })
 	for index := range transferCount {
@@ -147,6 +150,7 @@ func TestNewLeaderSpreadsItsCreditsOverTicks(t *testing.T) {
 }
 
 func TestNextLeaderDeliversWithoutDoublingCredit(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	c.submitByKey(1, c.buildPayment(command.Transfer, "a"))
 	first := c.takeCredit()
@@ -167,6 +171,7 @@ func TestNextLeaderDeliversWithoutDoublingCredit(t *testing.T) {
 }
 
 func TestLostAnswerToCreditCausesNoRefund(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	transfer := c.submitByKey(1, c.buildPayment(command.Transfer, "a"))
 	for _, status := range []command.Status{command.StatusUnknown, command.StatusUnavailable, command.StatusInvalid, command.StatusOK} {
@@ -184,6 +189,7 @@ func TestLostAnswerToCreditCausesNoRefund(t *testing.T) {
 
 // A floor that passed an unsettled transfer would make the destination ignore its credit for good.
 func TestFloorWaitsForOldestTransfer(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	oldest := c.submitByKey(1, c.buildPayment(command.Transfer, "a"))
 	delayed := c.takeCredit()
@@ -199,6 +205,7 @@ func TestFloorWaitsForOldestTransfer(t *testing.T) {
 }
 
 func TestRefusalIsAnsweredAfterRefund(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	refused := c.buildPayment(command.Transfer, "a")
 	refused.Transfer.Destination = c.findKey("missing", destinationShard)
@@ -216,6 +223,7 @@ func TestRefusalIsAnsweredAfterRefund(t *testing.T) {
 }
 
 func TestSilentDestinationStopsNewDebits(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	first := c.submitByKey(1, c.buildPayment(command.Transfer, "a"))
 	credit := c.takeCredit()
@@ -243,6 +251,7 @@ func (c *paymentCluster) shiftClocks(offset time.Duration) {
 }
 
 func TestHoldExpiresByElapsedTime(t *testing.T) {
+	t.Parallel()
 	const timeout = 20 * time.Second
 	runAtEachVersion(t, func(t *testing.T, c *paymentCluster) {
 		hold := c.buildPayment(command.Transfer, "a")
@@ -268,6 +277,7 @@ func TestHoldExpiresByElapsedTime(t *testing.T) {
 }
 
 func TestIdempotencyKeySurvivesClockJumpAndRestart(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t, enableFrequentCheckpoints)
 	add := c.buildPayment(command.Add, "a")
 	add.Add.Delta, add.Add.MaxBalance = 1, command.NoMaxBalance

@@ -17,6 +17,7 @@ func (c *cluster) trustDisks(ids ...quorum.NodeID) {
 
 // Node 5 never stores the entries that supersede the first machines of nodes 2 and 3. The operator's word for it is true.
 func TestWordForStalledVoterAdmitsNoOldDisks(t *testing.T) {
+	t.Parallel()
 	for name, vouchForNode5 := range map[string]func(*cluster){
 		"trust":            func(c *cluster) { c.trustDisks(5) },
 		"clear lost state": func(c *cluster) { c.nodes[5].engine.ClearLostState() },
@@ -52,6 +53,7 @@ func TestWordForStalledVoterAdmitsNoOldDisks(t *testing.T) {
 }
 
 func TestRecoveryUnderTrustVerifiesDisks(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.crash(4, 5)
 	c.start(1, 2, 3)
@@ -63,6 +65,7 @@ func TestRecoveryUnderTrustVerifiesDisks(t *testing.T) {
 }
 
 func TestStalledVoterGivesUpItsTrustForRebootsOfOthers(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.start(5)
 	c.setDisksStalled(true, 5)

@@ -82,16 +82,19 @@ func expectNoStarvation(t *testing.T, addInterval time.Duration, turnDurations .
 }
 
 func TestDistantUpdaterCommitsBesideNearOne(t *testing.T) {
+	t.Parallel()
 	for _, duration := range []time.Duration{20 * time.Millisecond, 150 * time.Millisecond, 800 * time.Millisecond} {
 		t.Run(duration.String(), func(t *testing.T) { expectNoStarvation(t, 0, duration, time.Millisecond) })
 	}
 }
 
 func TestManyDistantUpdatersAllCommit(t *testing.T) {
+	t.Parallel()
 	expectNoStarvation(t, 0, slices.Repeat([]time.Duration{30 * time.Millisecond}, 60)...)
 }
 
 func TestNewSlowClientCommitsInItsFirstTurn(t *testing.T) {
+	t.Parallel()
 	const turnDuration = 100 * time.Millisecond
 	c := startCluster(t)
 	c.Put(1, "0")
@@ -111,6 +114,7 @@ func TestNewSlowClientCommitsInItsFirstTurn(t *testing.T) {
 }
 
 func TestUpdatersCommitBesideAdds(t *testing.T) {
+	t.Parallel()
 	for _, addInterval := range []time.Duration{time.Millisecond, 15 * time.Millisecond} {
 		for _, durations := range [][]time.Duration{{time.Millisecond}, {40 * time.Millisecond}, {time.Millisecond, time.Millisecond, 400 * time.Millisecond}} {
 			t.Run(fmt.Sprint(addInterval, durations), func(t *testing.T) { expectNoStarvation(t, addInterval, durations...) })

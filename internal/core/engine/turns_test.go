@@ -47,6 +47,7 @@ func startTurns(t *testing.T, count int) (c *cluster, turns []*scripted.Request)
 }
 
 func TestTurnsContinueFromUncommittedPutsInArrivalOrder(t *testing.T) {
+	t.Parallel()
 	c, turns := startTurns(t, 3)
 	c.intercept = func(frame) bool { return true }
 	values, puts := []string{"0", "1", "2", "3"}, []*scripted.Request{}
@@ -65,6 +66,7 @@ func TestTurnsContinueFromUncommittedPutsInArrivalOrder(t *testing.T) {
 }
 
 func TestAbandonedTurnTimesOutAndItsLatePutDisturbsNoOther(t *testing.T) {
+	t.Parallel()
 	c, turns := startTurns(t, 4)
 	c.expectBase(turns[1], "0")
 	first := c.Submit(1, c.buildUpdate("0", "1"))
@@ -78,6 +80,7 @@ func TestAbandonedTurnTimesOutAndItsLatePutDisturbsNoOther(t *testing.T) {
 }
 
 func TestTurnsRecoverFromAWriteOutOfTurn(t *testing.T) {
+	t.Parallel()
 	c, turns := startTurns(t, 3)
 	c.Submit(1, c.BuildPut("other"))
 	first := c.Submit(1, c.buildUpdate("0", "1"))
@@ -89,6 +92,7 @@ func TestTurnsRecoverFromAWriteOutOfTurn(t *testing.T) {
 
 // The first Put is lost with its leader, and another write gets its index.
 func TestUpdateFromAValueThatIsNeverCommittedIsRejected(t *testing.T) {
+	t.Parallel()
 	c, turns := startTurns(t, 2)
 	c.Partition(1)
 	c.Submit(1, c.buildUpdate("0", "1"))
@@ -100,6 +104,7 @@ func TestUpdateFromAValueThatIsNeverCommittedIsRejected(t *testing.T) {
 }
 
 func TestEndOfATurnIsALinearizableRead(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.Put(1, "old")
 	c.Partition(1)

@@ -9,6 +9,7 @@ import (
 // A leader below protocol version 4 logged no RestoreHorizons. This one omits them only together with the
 // Fence, so the shard's versions date the restore to the start of the Unix time.
 func TestShardRestoredWithoutHorizonsCancelsNoLostWrite(t *testing.T) {
+	t.Parallel()
 	c := startEmptyCluster(t)
 	for _, step := range []command.RestoreStep{command.RestoreBegin, command.RestoreFinish} {
 		c.ExpectStatus(c.Submit(1, buildRestoreStep(step)), command.StatusOK)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestUnreachableNodeLeadsOnlyOnceReachable(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, enablePlanner)
 	const longerThanProbation = 3 * time.Minute
 	c.nodes[1].engine.SetUnreachable(true)
@@ -25,6 +26,7 @@ func TestUnreachableNodeLeadsOnlyOnceReachable(t *testing.T) {
 
 // A descriptor shortage can affect all nodes at once, while their clients stay connected.
 func TestShardServesWhileAllNodesAreUnreachable(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, enablePlanner)
 	ids := []quorum.NodeID{1, 2, 3, 4, 5}
 	for _, id := range ids {
@@ -43,6 +45,7 @@ func TestShardServesWhileAllNodesAreUnreachable(t *testing.T) {
 }
 
 func TestUnconfirmedAddressEndsLeadershipUnlessPartitioned(t *testing.T) {
+	t.Parallel()
 	const checkDuration = 4 * time.Second
 	c := startCluster(t)
 	c.CutLinks(allNodes, allNodes)
@@ -59,6 +62,7 @@ func TestUnconfirmedAddressEndsLeadershipUnlessPartitioned(t *testing.T) {
 }
 
 func TestLateAddressCheckKeepsLeaderIfAllLinksAreSlow(t *testing.T) {
+	t.Parallel()
 	const checkDuration = 4 * time.Second
 	c := startCluster(t)
 	var delay time.Duration

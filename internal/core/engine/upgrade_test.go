@@ -10,6 +10,7 @@ import (
 )
 
 func TestReplicaHaltsAtCommandThatItCannotDecode(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	const unknownKind, oldNode = 0x7f, 3
 	expectedIndex := c.getStatus(oldNode).AppliedIndex

@@ -25,6 +25,7 @@ func rollBackLastCopy(t *testing.T) *cluster {
 
 // TigerBeetle issue 2767.
 func TestWitnessExposesRollbackWithoutLocalSign(t *testing.T) {
+	t.Parallel()
 	c := rollBackLastCopy(t)
 	c.ExpectFlags(3, true, false)
 	c.expectReadsRefused(5)
@@ -36,6 +37,7 @@ func TestWitnessExposesRollbackWithoutLocalSign(t *testing.T) {
 }
 
 func TestWitnessMarkIsFlushed(t *testing.T) {
+	t.Parallel()
 	c := rollBackLastCopy(t)
 	c.Advance(settleDelay)
 	c.Partition(3)
@@ -44,6 +46,7 @@ func TestWitnessMarkIsFlushed(t *testing.T) {
 }
 
 func TestWitnessNumberSurvivesRestartOfWitness(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	image := c.copyDisk(3, memfs.AsImage)
 	c.Put(1, "new")
@@ -56,6 +59,7 @@ func TestWitnessNumberSurvivesRestartOfWitness(t *testing.T) {
 }
 
 func TestNodeSendsNoFlushNumberUntilWitnessHasAnswered(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	// Node 3 flushes no-ops that cannot commit. Node 5 hears it meanwhile, and answers late.
 	c.start(3)
@@ -71,6 +75,7 @@ func TestNodeSendsNoFlushNumberUntilWitnessHasAnswered(t *testing.T) {
 }
 
 func TestCrashWithUnfinishedFlushIsNotTakenForRollback(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.nodes[3].diskStalled = true
 	c.Put(1, "new")
@@ -83,6 +88,7 @@ func TestCrashWithUnfinishedFlushIsNotTakenForRollback(t *testing.T) {
 }
 
 func TestNodeContinuesFromWitnessNumber(t *testing.T) {
+	t.Parallel()
 	c := rollBackLastCopy(t)
 	c.Advance(settleDelay)
 	c.nodes[3].engine.ClearLostState()
@@ -93,6 +99,7 @@ func TestNodeContinuesFromWitnessNumber(t *testing.T) {
 }
 
 func TestReplicaDoesNotCountTowardRuleCUntilWitnessesAnswerOrAreSilent(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.crash(1, 2)
 	c.restartProcess(3)
@@ -109,6 +116,7 @@ func TestReplicaDoesNotCountTowardRuleCUntilWitnessesAnswerOrAreSilent(t *testin
 }
 
 func TestReplacedDiskIsNotMarkedAgainByAbsentWitness(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.writeKeys(100)
 	c.crash(3)
@@ -130,6 +138,7 @@ func TestReplacedDiskIsNotMarkedAgainByAbsentWitness(t *testing.T) {
 
 // The witness has a newer copy than the others, and its reply arrives after the operator's command.
 func TestLateWitnessDoesNotRestoreClearedMarks(t *testing.T) {
+	t.Parallel()
 	for _, restartsAfterCommand := range []bool{false, true} {
 		c := startCluster(t)
 		others, copies := allNodes[:4], map[quorum.NodeID]*memfs.FS{}
@@ -159,6 +168,7 @@ func TestLateWitnessDoesNotRestoreClearedMarks(t *testing.T) {
 
 // The vote table still names node 5, as that of a replica does which missed the removal.
 func TestRemovedNodeIsNotAwaitedAsWitness(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	c.crash(allNodes...)
 	for _, id := range allNodes[:4] {

@@ -12,6 +12,7 @@ import (
 
 // The outage cancels the error of expires_at, so the wall clocks after it show nothing wrong.
 func TestCorrectionOfFastClocksPreventsLateCaptureAfterPowerLoss(t *testing.T) {
+	t.Parallel()
 	const timeout = 30 * time.Second
 	for _, clockError := range []time.Duration{50 * time.Second, 2 * time.Minute} {
 		t.Run(fmt.Sprint("clocks were fast by ", clockError), func(t *testing.T) {
@@ -49,6 +50,7 @@ func (c *paymentCluster) pauseAllAndResumeLeader(leader quorum.NodeID, submitted
 }
 
 func TestWrongClockOfResumedLeaderSetsNoExpiresAt(t *testing.T) {
+	t.Parallel()
 	c := startPaymentCluster(t)
 	c.setWallClockErrors(-time.Hour, 1)
 	c.Advance(time.Second)
@@ -61,6 +63,7 @@ func TestWrongClockOfResumedLeaderSetsNoExpiresAt(t *testing.T) {
 }
 
 func TestSlowClockOfResumedLeaderAdmitsNoLateCapture(t *testing.T) {
+	t.Parallel()
 	const timeout = 40 * time.Second
 	c := startWithHold(t, timeout)
 	c.crash(allNodes...)
