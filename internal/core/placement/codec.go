@@ -58,6 +58,8 @@ func (m *Map) EncodeFor(readerVersion protocol.Version) []byte {
 	if version >= protocol.Version5 {
 		dst = appendCounts(dst, m.APIVersion)
 		dst = binary.AppendVarint(dst, int64(m.MaxConcurrentMoves))
+		dst = codec.AppendBool(dst, m.RequiresFirstSend)
+		dst = codec.AppendBool(dst, m.IsReadOnly)
 	}
 	return dst
 }
@@ -117,6 +119,8 @@ func Decode(data []byte) (*Map, error) {
 	if version >= protocol.Version5 {
 		m.APIVersion = reader.Count(LatestAPIVersion)
 		m.MaxConcurrentMoves = int(reader.Varint())
+		m.RequiresFirstSend = reader.Bool()
+		m.IsReadOnly = reader.Bool()
 	}
 	if m.Version == 0 || m.CountDataShards() < 1 || len(m.nodeIndex) != len(m.Nodes) || m.FindNode(0) != nil {
 		reader.Fail()

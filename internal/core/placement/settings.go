@@ -70,6 +70,11 @@ type Settings struct {
 	APIVersion int
 	// MaxConcurrentMoves is 0 for the default, and pausedMoves for none: see GetMaxConcurrentMoves.
 	MaxConcurrentMoves int
+	// RequiresFirstSend refuses a write that has an idempotency key and no first_sent_at. It is set before the
+	// cluster may forget a key, and never cleared, because an undated resend of a forgotten write would look new.
+	RequiresFirstSend bool
+	// IsReadOnly refuses new writes. Resends, settlements and reads continue.
+	IsReadOnly bool
 }
 
 const pausedMoves = -1
@@ -85,7 +90,7 @@ func (s Settings) GetMaxConcurrentMoves() int {
 	return cmp.Or(s.MaxConcurrentMoves, DefaultMaxConcurrentMoves)
 }
 
-// GetIdempotencyRetention returns how long the outcome of a write with an idempotency key is kept.
+// GetIdempotencyRetention returns how long the outcome of a write with an idempotency key is kept, or UnlimitedRetention.
 func (s Settings) GetIdempotencyRetention() time.Duration {
 	return cmp.Or(s.IdempotencyRetention, DefaultIdempotencyRetention)
 }

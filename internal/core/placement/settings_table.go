@@ -63,7 +63,7 @@ var settingTable = []Setting{
 	{
 		Name:        "idempotency_retention",
 		Description: "how long the outcome of a write with an idempotency key is kept",
-		GetValue:    func(m *Map) any { return m.GetIdempotencyRetention().String() },
+		GetValue:    func(m *Map) any { return FormatRetention(m.GetIdempotencyRetention()) },
 	},
 	{
 		Name:        "request_retention",

@@ -1,9 +1,6 @@
 package node
 
 import (
-	"math"
-	"time"
-
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/placement"
 )
@@ -13,15 +10,12 @@ import (
 // Turn it on once idempotency_retention is unlimited by default; see journal/identity-timestamps.md.
 const requiresFirstSend = false
 
-// unlimitedRetention is the idempotency_retention of a cluster that forgets no key.
-const unlimitedRetention time.Duration = math.MaxInt64
-
 // checkFirstSend returns the refusal of a keyed write without first_sent_at, if the cluster can forget its key, or nil.
 // An upgraded cluster accepts such writes until its operator raises api_version.
 func checkFirstSend(request *command.Command, settings placement.Settings) *command.Result {
 	isUndated := request.Kind.HasOwnIdentity() && request.HasIdempotencyKey() && request.FirstSentMs == 0
 	retention := settings.GetIdempotencyRetention()
-	if !isUndated || retention == unlimitedRetention || settings.GetAPIVersion() == placement.OldAPIVersion {
+	if !isUndated || retention == placement.UnlimitedRetention || settings.GetAPIVersion() == placement.OldAPIVersion {
 		return nil
 	}
 	return buildRefusal(command.StatusInvalid, "first_sent_at is required with idempotency_key, because idempotency_retention is %v: "+

@@ -11,7 +11,7 @@ import (
 func TestFiniteRetentionRequiresFirstSend(t *testing.T) {
 	finite := placement.Settings{APIVersion: placement.LatestAPIVersion}
 	unlimited := finite
-	unlimited.IdempotencyRetention = unlimitedRetention
+	unlimited.IdempotencyRetention = placement.UnlimitedRetention
 	undated := command.Command{Kind: command.Transfer, Flags: command.FlagIdempotencyKey}
 	dated := undated
 	dated.FirstSentMs = 1
