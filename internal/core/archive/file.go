@@ -93,13 +93,25 @@ func (f File) readAt(buffer []byte, offset int64) error {
 
 // LoadFilter reads the file's filter.
 func (f File) LoadFilter() (Filter, error) {
-	block := make([]byte, f.FilterPageCount*pageBytes)
-	if err := f.readAt(block, int64(f.PageCount)*pageBytes); err != nil {
-		return Filter{}, err
+	return f.ReadFilter(io.NewSectionReader(f.Data, f.GetFilterOffset(), f.GetFileBytes()-f.GetFilterOffset()))
+}
+
+// GetFilterOffset returns where the filter starts. It ends with the file.
+func (d *Descriptor) GetFilterOffset() int64 { return int64(d.PageCount) * pageBytes }
+
+// ReadFilter reads the filter from source, which has the file's content from GetFilterOffset on.
+func (d *Descriptor) ReadFilter(source io.Reader) (Filter, error) {
+	block := make([]byte, d.FilterPageCount*pageBytes)
+	_, err := io.ReadFull(source, block)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return Filter{}, d.newDamageError("it ends inside its filter, expected %d bytes", d.GetFileBytes())
 	}
-	filter, ok := decodeFilter(block, f.getChecksumSeed()+uint64(f.PageCount))
+	if err != nil {
+		return Filter{}, fmt.Errorf("read the filter of archive file %s: %w", d.Name, err)
+	}
+	filter, ok := decodeFilter(block, d.getChecksumSeed()+uint64(d.PageCount))
 	if !ok {
-		return Filter{}, f.newDamageError("the filter has a wrong checksum or wrong sizes")
+		return Filter{}, d.newDamageError("the filter has a wrong checksum or wrong sizes")
 	}
 	return filter, nil
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/filesync"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/planner"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -60,6 +61,13 @@ type Host interface {
 	ReadBacklog(shard quorum.ShardID, id uint64)
 	// StartApplyJob should call job.Run soon, on another goroutine. Otherwise the engine does the work itself.
 	StartApplyJob(job *shard.ApplyJob)
+	// StartArchiveJob calls job.Run off the event loop, and then CompleteArchiveJob, exactly once.
+	// No job may wait for a background job unless it is one itself.
+	StartArchiveJob(job *filesync.Job)
+	// FetchArchiveFile passes the requested bytes of a peer's file to fetch.Receive, off the event loop, and then calls
+	// CompleteArchiveFetch, exactly once. It fails with an *archive.DamageError if the peer lacks the file, and with
+	// another error if the peer stops sending. The peer's engine takes no part.
+	FetchArchiveFile(fetch *filesync.Fetch)
 	// FetchMap reports that a peer contains a newer cluster map. It is repeated until SetMap.
 	FetchMap(from quorum.NodeID)
 }
@@ -93,6 +101,7 @@ type Options struct {
 	// MaxPendingRequests and MaxPendingBytes bound the admitted, unanswered requests.
 	MaxPendingRequests int
 	MaxPendingBytes    int
+	Archive            filesync.Options
 }
 
 // DefaultOptions returns the production settings.
@@ -107,5 +116,6 @@ func DefaultOptions() Options {
 		MaxIterationWeight:     1600,
 		MaxPendingRequests:     32 << 10,
 		MaxPendingBytes:        128 << 20,
+		Archive:                filesync.DefaultOptions(),
 	}
 }

@@ -27,6 +27,7 @@ type node struct {
 	disk     *memfs.FS
 	store    storage.Store
 	marker   *storage.FlushMarker
+	archiveState
 
 	crashed, diskStalled, stateCopiesStalled, refusesStateCopies bool
 	clockErrorMs                                                 int64
@@ -129,6 +130,7 @@ func (n *node) step(frames []frame) {
 	if !n.stateCopiesStalled {
 		runTasks(&n.stateCopyTasks)
 	}
+	n.runArchiveTasks()
 	n.engine.Flush()
 }
 

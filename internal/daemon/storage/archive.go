@@ -22,20 +22,14 @@ import (
 // tens of thousands of archive files. No node opens it yet.
 const archiveDirectoryName = "archive"
 
-// ArchiveKey names a replica's copy of an archive file.
-type ArchiveKey struct {
-	Shard quorum.ShardID
-	Name  archive.Name
-}
+func formatArchiveKey(key archive.Key) string { return fmt.Sprintf("%d-%s", key.Shard, key.Name) }
 
-func (k ArchiveKey) formatName() string { return fmt.Sprintf("%d-%s", k.Shard, k.Name) }
-
-func parseArchiveKey(fileName string) (key ArchiveKey, ok bool) {
+func parseArchiveKey(fileName string) (key archive.Key, ok bool) {
 	var digits string
 	_, scanErr := fmt.Sscanf(fileName, "%d-%s", &key.Shard, &digits)
 	name, decodeErr := hex.DecodeString(digits)
 	copy(key.Name[:], name)
-	return key, scanErr == nil && decodeErr == nil && key.formatName() == fileName
+	return key, scanErr == nil && decodeErr == nil && formatArchiveKey(key) == fileName
 }
 
 // Archive is a node's directory of archive files. Other replicas have each file too, so one that is missing or
@@ -46,7 +40,7 @@ type Archive struct {
 
 	mutex sync.Mutex
 	// durable has a key only once its content and its directory entry are flushed, since a replica reports it then.
-	durable map[ArchiveKey]bool
+	durable map[archive.Key]bool
 }
 
 // OpenArchive creates or opens the archive in options.Directory, which Open must have accepted.
@@ -58,7 +52,7 @@ func OpenArchive(options Options) (*Archive, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open archive directory %s: %w", d.path, err)
 	}
-	opened := &Archive{directory: d, lock: lock, durable: map[ArchiveKey]bool{}}
+	opened := &Archive{directory: d, lock: lock, durable: map[archive.Key]bool{}}
 	if err := opened.loadKeys(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open archive directory %s: %w", d.path, err), lock.Close())
 	}
@@ -86,10 +80,10 @@ func (a *Archive) loadKeys() error {
 func (a *Archive) Close() error { return a.lock.Close() }
 
 // ListKeys returns the durable files in ascending order. Their content may have been damaged since it was saved.
-func (a *Archive) ListKeys() []ArchiveKey {
+func (a *Archive) ListKeys() []archive.Key {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return slices.SortedFunc(maps.Keys(a.durable), func(left, right ArchiveKey) int {
+	return slices.SortedFunc(maps.Keys(a.durable), func(left, right archive.Key) int {
 		return cmp.Or(cmp.Compare(left.Shard, right.Shard), bytes.Compare(left.Name[:], right.Name[:]))
 	})
 }
@@ -97,8 +91,8 @@ func (a *Archive) ListKeys() []ArchiveKey {
 // SaveFile durably stores the file of descriptor, and replaces a damaged copy. If source has other content or ends
 // early, it returns an *archive.DamageError and changes nothing.
 func (a *Archive) SaveFile(shard quorum.ShardID, descriptor *archive.Descriptor, source io.Reader) error {
-	key := ArchiveKey{Shard: shard, Name: descriptor.Name}
-	err := a.directory.createFile(key.formatName(), func(file File) error { return copyArchiveFile(file, descriptor, source) })
+	key := archive.Key{Shard: shard, Name: descriptor.Name}
+	err := a.directory.createFile(formatArchiveKey(key), func(file File) error { return copyArchiveFile(file, descriptor, source) })
 	if err != nil {
 		return err
 	}
@@ -134,11 +128,11 @@ func copyArchiveFile(file File, descriptor *archive.Descriptor, source io.Reader
 }
 
 // DeleteFile removes a file, if it exists. A power loss can bring it back.
-func (a *Archive) DeleteFile(key ArchiveKey) error {
+func (a *Archive) DeleteFile(key archive.Key) error {
 	a.mutex.Lock()
 	delete(a.durable, key)
 	a.mutex.Unlock()
-	if err := a.directory.removeFile(key.formatName()); !errors.Is(err, fs.ErrNotExist) {
+	if err := a.directory.removeFile(formatArchiveKey(key)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
@@ -146,13 +140,13 @@ func (a *Archive) DeleteFile(key ArchiveKey) error {
 
 // GetData returns the content of a file, for an archive.File. Each read opens the file, so the archive keeps no
 // descriptor, and a read of a missing file returns an *archive.DamageError.
-func (a *Archive) GetData(key ArchiveKey) io.ReaderAt {
+func (a *Archive) GetData(key archive.Key) io.ReaderAt {
 	return archiveData{directory: a.directory, key: key}
 }
 
 type archiveData struct {
 	directory *directory
-	key       ArchiveKey
+	key       archive.Key
 }
 
 // ReadAt copies through an aligned buffer, as direct I/O requires.
@@ -160,7 +154,7 @@ func (d archiveData) ReadAt(dst []byte, offset int64) (byteCount int, err error)
 	buffer := ioBuffers.Get().(*ioBuffer)
 	defer ioBuffers.Put(buffer)
 	blockBytes := d.directory.blockBytes
-	err = d.directory.useFile(d.key.formatName(), ModeRead, func(file File) error {
+	err = d.directory.useFile(formatArchiveKey(d.key), ModeRead, func(file File) error {
 		for byteCount < len(dst) {
 			start := offset + int64(byteCount)
 			skippedBytes := int(start % int64(blockBytes))

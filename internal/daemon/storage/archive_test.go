@@ -38,8 +38,8 @@ func buildArchiveSample(t *testing.T, recordCount int) archiveSample {
 	return archiveSample{descriptor, content}
 }
 
-func (s archiveSample) getKey() storage.ArchiveKey {
-	return storage.ArchiveKey{Shard: archiveShard, Name: s.descriptor.Name}
+func (s archiveSample) getKey() archive.Key {
+	return archive.Key{Shard: archiveShard, Name: s.descriptor.Name}
 }
 
 func (s archiveSample) saveIn(files *storage.Archive) error {
@@ -143,7 +143,7 @@ func TestDamagedArchiveFileIsReportedAndReplaced(t *testing.T) {
 	files = openArchive(t, options)
 	defer files.Close()
 	unaligned, err := io.ReadAll(io.NewSectionReader(files.GetData(sample.getKey()), 4097, 1<<30))
-	if err != nil || !bytes.Equal(unaligned, sample.content[4097:]) || !slices.Equal(files.ListKeys(), []storage.ArchiveKey{sample.getKey()}) {
+	if err != nil || !bytes.Equal(unaligned, sample.content[4097:]) || !slices.Equal(files.ListKeys(), []archive.Key{sample.getKey()}) {
 		t.Errorf("read %d bytes, error %v, beside the keys %v; expected the rest of the one file", len(unaligned), err, files.ListKeys())
 	}
 }

@@ -1,0 +1,67 @@
+package engine_test
+
+import (
+	"errors"
+	"io"
+
+	"bunting.example/wqkv/internal/core/filesync"
+	"bunting.example/wqkv/internal/daemon/storage"
+)
+
+// archiveState is a node's archive, and the jobs and fetches that have not run.
+type archiveState struct {
+	archive *storage.Archive
+	jobs    []*filesync.Job
+	fetches []*filesync.Fetch
+	// A job or a fetch runs in the next step in which these are nil or false for it. diskStalled stalls them too.
+	isJobStalled   func(job *filesync.Job) bool
+	isFetchStalled func(fetch *filesync.Fetch) bool
+}
+
+// getArchive opens the archive at its first use.
+func (n *node) getArchive() *storage.Archive {
+	if n.archive == nil {
+		var err error
+		n.archive, err = storage.OpenArchive(storage.Options{Directory: "/data", FS: n.disk})
+		if err != nil {
+			n.cluster.T.Fatalf("open the archive of node %d: %v", n.id, err)
+		}
+	}
+	return n.archive
+}
+
+func (n *node) StartArchiveJob(job *filesync.Job) { n.jobs = append(n.jobs, job) }
+
+func (n *node) FetchArchiveFile(fetch *filesync.Fetch) { n.fetches = append(n.fetches, fetch) }
+
+func (n *node) runArchiveTasks() {
+	jobs := n.jobs
+	fetches := n.fetches
+	n.jobs = nil
+	n.fetches = nil
+	for _, job := range jobs {
+		if n.diskStalled || n.isJobStalled != nil && n.isJobStalled(job) {
+			n.jobs = append(n.jobs, job)
+			continue
+		}
+		job.Run(n.getArchive())
+		n.engine.CompleteArchiveJob(job)
+	}
+	for _, fetch := range fetches {
+		if n.diskStalled && !fetch.IsFilterOnly || n.isFetchStalled != nil && n.isFetchStalled(fetch) {
+			n.fetches = append(n.fetches, fetch)
+			continue
+		}
+		n.engine.CompleteArchiveFetch(fetch, n.runFetch(fetch))
+	}
+}
+
+func (n *node) runFetch(fetch *filesync.Fetch) error {
+	c := n.cluster
+	if fetch.From > nodeCount || c.nodes[fetch.From].crashed || c.IsCut[n.id][fetch.From] || c.IsCut[fetch.From][n.id] {
+		return errors.New("the source is unreachable")
+	}
+	offset, sizeBytes := fetch.GetRange()
+	data := c.nodes[fetch.From].getArchive().GetData(fetch.GetKey())
+	return fetch.Receive(n.getArchive(), io.NewSectionReader(data, offset, sizeBytes))
+}
