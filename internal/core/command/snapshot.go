@@ -28,6 +28,9 @@ const (
 	SnapshotSavepoint
 	// SnapshotRelease ends the lease.
 	SnapshotRelease
+	// SnapshotKeepFiles ends a backup's lease on the savepoint's state, and renews that on its archive files.
+	// It needs protocol version 5.
+	SnapshotKeepFiles SnapshotStep = 78
 )
 
 const (
@@ -81,14 +84,22 @@ func (r SnapshotRequest) BuildCommand() Command {
 func DecodeSnapshotRequest(value []byte) (SnapshotRequest, error) {
 	reader := codec.NewReader(value)
 	request := SnapshotRequest{
-		Step: SnapshotStep(reader.Count(int(SnapshotRelease))), LeaseID: reader.Uint64(), Number: uint64(reader.Count(math.MaxInt64)),
+		Step: SnapshotStep(reader.Count(int(SnapshotKeepFiles))), LeaseID: reader.Uint64(), Number: uint64(reader.Count(math.MaxInt64)),
 		Pause: time.Duration(reader.Count(int(MaxSnapshotPause.Milliseconds()))) * time.Millisecond, Keepers: readKeepers(&reader),
+	}
+	if request.Step > SnapshotRelease && request.Step != SnapshotKeepFiles {
+		reader.Fail()
 	}
 	// Version 3 refuses any further byte, so one must imply the mark.
 	if request.IsBackup = reader.Len() > 0; request.IsBackup && !reader.Bool() {
 		reader.Fail()
 	}
 	return request, reader.Finish()
+}
+
+// GetSnapshot returns the arguments of a Snapshot, and zeros for another kind.
+func (c *Command) GetSnapshot() SnapshotRequest {
+	return getArguments(c, Snapshot, DecodeSnapshotRequest)
 }
 
 func validateSnapshot(value []byte, _ int) error {

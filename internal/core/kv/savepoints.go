@@ -24,6 +24,20 @@ const (
 	maxSavepointLeases = 64
 )
 
+// leaseTimer times a lease that log entries renew. Apply reads no clock, so isRenewed lasts until applyRenewal.
+type leaseTimer struct {
+	expiresAt time.Duration
+	isRenewed bool
+}
+
+func (t *leaseTimer) applyRenewal(now time.Duration) {
+	if t.isRenewed {
+		*t = leaseTimer{expiresAt: now + command.SnapshotLeaseTimeout}
+	}
+}
+
+func (t *leaseTimer) isExpired(now time.Duration) bool { return !t.isRenewed && t.expiresAt <= now }
+
 type savepoint struct {
 	// It is savepoint n for each n in (previousNumber, number].
 	previousNumber, number uint64
@@ -32,9 +46,7 @@ type savepoint struct {
 	leaseIDs               []uint64
 	// keepers is zero until the first lease. Until then every replica keeps the savepoint.
 	keepers command.Keepers
-	// isRenewed lasts until ExpireSavepoints sets expiresAt.
-	expiresAt time.Duration
-	isRenewed bool
+	leaseTimer
 	// backupLeaseIDs are not in leaseIDs, so that exports cannot use them up.
 	backupLeaseIDs []uint64
 }
@@ -44,6 +56,7 @@ type savepointState struct {
 	// changeIndex is as in command.SnapshotAnswer. It is 0 until the first entry since the store was created or read.
 	changeIndex uint64
 	list        []*savepoint
+	pins        []archivePin
 	// evictionBudget is nonzero from a backup's Prepare to its next step. Any entry between them may create its savepoint, and then needs room.
 	evictionBudget  int
 	preparedLeaseID uint64
@@ -74,7 +87,9 @@ func (s *Store) raiseSnapshotNumber(index, number uint64) {
 		}
 	}
 	if len(s.savepoints.list) < maxSavepoints {
-		s.savepoints.list = append(s.savepoints.list, &savepoint{previousNumber: s.savepoints.number, number: number, index: index, view: s.OpenView(), isRenewed: true})
+		created := &savepoint{previousNumber: s.savepoints.number, number: number, index: index, view: s.OpenView()}
+		created.isRenewed = true
+		s.savepoints.list = append(s.savepoints.list, created)
 	}
 	s.savepoints.number = number
 }
@@ -100,11 +115,20 @@ func (s *Store) applySnapshotStep(index uint64, encoded []byte, result *command.
 		if request.Number > s.savepoints.number {
 			s.raiseSnapshotNumber(index, min(request.Number, s.savepoints.number+command.MaxSnapshotNumberStep))
 		}
-		if leased := s.findSavepoint(request.Number); leased != nil && leased.addLease(request) {
+		leased := s.findSavepoint(request.Number)
+		if request.IsBackup && !s.savepoints.renewPin(request.LeaseID) && leased != nil {
+			s.savepoints.addPin(request.LeaseID, leased.view.getCatalog())
+		}
+		if leased != nil && leased.addLease(request) {
 			leased.keepers = cmp.Or(leased.keepers, request.Keepers)
 			answer.SavepointIndex, answer.Keepers = leased.index, leased.keepers
 		}
-	case command.SnapshotRelease:
+	case command.SnapshotRelease, command.SnapshotKeepFiles:
+		if request.IsBackup && request.Step == command.SnapshotRelease {
+			s.savepoints.removePin(request.LeaseID)
+		} else if request.IsBackup {
+			s.savepoints.renewPin(request.LeaseID)
+		}
 		s.releaseSavepointsIf(func(leased *savepoint) bool {
 			return leased.removeLease(request) && len(leased.leaseIDs)+len(leased.backupLeaseIDs) == 0
 		})
@@ -168,13 +192,18 @@ func (s *Store) CountSavepoints() int { return len(s.savepoints.list) }
 
 // ExpireSavepoints releases the savepoints that other nodes than self keep, and those whose lease has timed out at the monotonic time now.
 func (s *Store) ExpireSavepoints(self quorum.NodeID, now time.Duration) {
+	s.savepoints.expirePins(now)
 	s.releaseSavepointsIf(func(candidate *savepoint) bool {
-		if candidate.isRenewed {
-			candidate.expiresAt, candidate.isRenewed = now+command.SnapshotLeaseTimeout, false
-		}
-		return candidate.expiresAt <= now || candidate.keepers[0] != 0 && !slices.Contains(candidate.keepers[:], self)
+		candidate.applyRenewal(now)
+		return candidate.isExpired(now) || candidate.keepers[0] != 0 && !slices.Contains(candidate.keepers[:], self)
 	})
 }
 
-// ReleaseSavepoints releases all savepoints.
-func (s *Store) ReleaseSavepoints() { s.releaseSavepointsIf(func(*savepoint) bool { return true }) }
+// HasLeases reports whether ExpireSavepoints has anything to time.
+func (s *Store) HasLeases() bool { return len(s.savepoints.list)+len(s.savepoints.pins) > 0 }
+
+// ReleaseSavepoints releases all savepoints, and the pins of their archive files.
+func (s *Store) ReleaseSavepoints() {
+	s.savepoints.pins = nil
+	s.releaseSavepointsIf(func(*savepoint) bool { return true })
+}

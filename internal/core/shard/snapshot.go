@@ -62,7 +62,7 @@ func (s *Shard) updatePause(request command.SnapshotRequest) {
 // expireSavepoints follows every run of applied entries; without entries a savepoint costs no more memory.
 // During a replay at the start, Self is still 0, so a restart ends a node's part in a snapshot.
 func (s *Shard) expireSavepoints() {
-	if store := s.machine.getStore(); store.CountSavepoints() > 0 {
+	if store := s.machine.getStore(); store.HasLeases() {
 		store.ExpireSavepoints(s.env.Self, s.env.Now)
 	}
 }

@@ -1,0 +1,71 @@
+package kv
+
+// A backup downloads the archive files of its savepoints, which can take hours. A pin keeps the savepoint's catalog
+// without its view, so it costs no memory that grows, and every replica has one. Like a savepoint it is not
+// replicated state: a replica that has lost it only fails to serve the files that were merged since.
+
+import (
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/core/archive"
+)
+
+// maxArchivePins bounds the catalogs whose files concurrent and abandoned backups keep on disk.
+const maxArchivePins = maxSavepoints
+
+type archivePin struct {
+	leaseID uint64
+	catalog archive.Catalog
+	leaseTimer
+}
+
+func (s *savepointState) findPin(leaseID uint64) int {
+	return slices.IndexFunc(s.pins, func(pin archivePin) bool { return pin.leaseID == leaseID })
+}
+
+// renewPin reports whether leaseID has a pin.
+func (s *savepointState) renewPin(leaseID uint64) bool {
+	index := s.findPin(leaseID)
+	if index >= 0 {
+		s.pins[index].isRenewed = true
+	}
+	return index >= 0
+}
+
+// addPin keeps catalog for leaseID, which has no pin yet.
+func (s *savepointState) addPin(leaseID uint64, catalog archive.Catalog) {
+	if catalog.GetLastTail() > 0 && len(s.pins) < maxArchivePins {
+		s.pins = append(s.pins, archivePin{leaseID, catalog, leaseTimer{isRenewed: true}})
+	}
+}
+
+func (s *savepointState) removePin(leaseID uint64) {
+	s.pins = slices.DeleteFunc(s.pins, func(pin archivePin) bool { return pin.leaseID == leaseID })
+}
+
+func (s *savepointState) expirePins(now time.Duration) {
+	for index := range s.pins {
+		s.pins[index].applyRenewal(now)
+	}
+	s.pins = slices.DeleteFunc(s.pins, func(pin archivePin) bool { return pin.isExpired(now) })
+}
+
+// ListPinnedCatalogs returns the catalogs whose files a backup may still read at the monotonic time now.
+// A pin can end by its timeout, without a log entry.
+func (s *Store) ListPinnedCatalogs(now time.Duration) (catalogs []archive.Catalog) {
+	for _, pin := range s.savepoints.pins {
+		if !pin.isExpired(now) {
+			catalogs = append(catalogs, pin.catalog)
+		}
+	}
+	// A Credit can create a savepoint before the step that leases it.
+	for _, unleased := range s.savepoints.list {
+		if len(unleased.leaseIDs)+len(unleased.backupLeaseIDs) == 0 && !unleased.isExpired(now) {
+			catalogs = append(catalogs, unleased.view.getCatalog())
+		}
+	}
+	return catalogs
+}
+
+func (s *View) getCatalog() archive.Catalog { return archive.Catalog{} }
