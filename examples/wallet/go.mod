@@ -5,6 +5,7 @@ go 1.26.0
 require bunting.example/wqkv v0.0.0
 
 require (
+	github.com/FastFilter/xorfilter v0.5.1 // indirect
 	github.com/gammazero/deque v1.3.0 // indirect
 	github.com/google/uuid v1.6.0 // indirect
 	github.com/zeebo/xxh3 v1.2.1 // indirect

@@ -13,6 +13,7 @@ require (
 )
 
 require (
+	github.com/FastFilter/xorfilter v0.5.1 // indirect
 	github.com/gammazero/deque v1.3.0 // indirect
 	github.com/google/uuid v1.6.0 // indirect
 	github.com/zeebo/xxh3 v1.2.1 // indirect

@@ -82,6 +82,12 @@ type Summary struct {
 	MaxTime Time
 }
 
+// AddRecord makes s describe record too.
+func (s *Summary) AddRecord(record Record) {
+	var buffer [recordHeaderBytes + MaxBodyBytes]byte
+	s.addRecord(record.appendTo(buffer[:0]))
+}
+
 func (s *Summary) addRecord(record encodedRecord) {
 	s.RecordCount++
 	s.Sum += xxh3.Hash(record)

@@ -13,7 +13,7 @@ import (
 
 // AppendTo appends the encoding of c: header, key, a write's identity and its first send, the shard count if needed, arguments.
 func (c *Command) AppendTo(dst []byte) []byte {
-	flags := c.getHeaderFlags()
+	flags := c.getHeaderFlags() &^ FlagChecked
 	dst = codec.AppendBytes(appendHeader(dst, c.Kind, flags), c.Key)
 	if c.Kind.IsWrite() {
 		dst = append(dst, c.RequestID[:]...)

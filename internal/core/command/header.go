@@ -23,15 +23,18 @@ const (
 	flagSentAt Flags = 1 << 9
 	// FlagResolvedWrite means that a Resolve carries the write that it settles: see BuildResolve.
 	FlagResolvedWrite Flags = 1 << 10
+	// FlagChecked means that a Check follows the header. Only AppendChecked encodes it, and Validate refuses it.
+	FlagChecked Flags = 1 << 11
 
 	shortHeaderFlags = FlagSmallOutcome | FlagDefaultMinimum | FlagIdempotencyKey
 	// knownFlags are those that Decode accepts.
-	knownFlags = shortHeaderFlags | flagFirstSent | flagSentAt | FlagResolvedWrite
+	knownFlags = shortHeaderFlags | flagFirstSent | flagSentAt | FlagResolvedWrite | FlagChecked
 )
 
 const (
-	shortKindMask  = 1<<5 - 1
-	longHeaderMark = shortKindMask
+	shortKindMask   = 1<<5 - 1
+	longHeaderMark  = shortKindMask
+	longHeaderBytes = 3
 )
 
 func needsLongHeader(kind Kind, flags Flags) bool {
@@ -45,7 +48,7 @@ func appendHeader(dst []byte, kind Kind, flags Flags) []byte {
 	return append(dst, byte(kind)|byte(flags))
 }
 
-// cutHeader returns the header of an encoded command and what follows it. The kind is 0 if the header is malformed.
+// cutHeader returns the header of an encoded command and what follows it and its check. The kind is 0 if the header is malformed.
 func cutHeader(encoded []byte) (kind Kind, flags Flags, rest []byte) {
 	if len(encoded) == 0 {
 		return 0, 0, nil
@@ -55,10 +58,15 @@ func cutHeader(encoded []byte) (kind Kind, flags Flags, rest []byte) {
 	if kind != longHeaderMark {
 		return kind, flags, encoded[1:]
 	}
-	if len(encoded) < 3 || encoded[1] < longHeaderMark && encoded[2] == 0 {
+	if len(encoded) < longHeaderBytes || encoded[1] < longHeaderMark && encoded[2] == 0 {
 		return 0, 0, nil
 	}
-	return Kind(encoded[1]), flags | Flags(encoded[2])<<8, encoded[3:]
+	flags |= Flags(encoded[2]) << 8
+	reader := codec.NewReader(encoded[longHeaderBytes:])
+	if flags&FlagChecked != 0 && ReadCheck(&reader).LastTail == 0 || reader.Err() != nil {
+		return 0, 0, nil
+	}
+	return Kind(encoded[1]), flags, encoded[len(encoded)-reader.Len():]
 }
 
 // PeekKind returns the kind of an encoded command, or 0 if it has no header.
@@ -79,10 +87,13 @@ func SetEncodedFlags(encoded []byte, flags Flags) {
 }
 
 // HashEncodedKey returns HashKey of an encoded command's key, without a full decode.
-func HashEncodedKey(encoded []byte) uint64 {
+func HashEncodedKey(encoded []byte) uint64 { return HashKey(PeekKey(encoded)) }
+
+// PeekKey returns the key of an encoded command. It aliases encoded.
+func PeekKey(encoded []byte) []byte {
 	_, _, rest := cutHeader(encoded)
 	reader := codec.NewReader(rest)
-	return HashKey(reader.Bytes())
+	return reader.Bytes()
 }
 
 // PeekRequestID returns Command.RequestID of an encoded write, and otherwise zero.

@@ -63,6 +63,12 @@ const (
 	SetVersion Kind = 32
 	// BeginImport records the shard's version at the start of an import that can undo writes.
 	BeginImport Kind = 52
+	// Freeze turns the tail of the shard's outcomes into the frozen tail, whose file is built next.
+	Freeze Kind = 68
+	// AddFile replaces the frozen tail, or the inputs of a merge, by a file.
+	AddFile Kind = 69
+	// DropFile gives up a file that has no good copy. Its period then counts as forgotten.
+	DropFile Kind = 70
 )
 
 // kindProperties is a set of the facts that the methods of Kind report.
@@ -151,6 +157,19 @@ var kinds = [...]kindInfo{
 	ResetLinks: {
 		name: "reset_links", properties: isShardWide | needsShardCount | hasLengthPrefix,
 		validate: validateLinkReset,
+	},
+
+	Freeze: {
+		name: "freeze", properties: isLeaderOnly | preservesSnapshot, minVersion: protocol.Version5,
+		decode: adaptDecoder(decodeFreeze),
+	},
+	AddFile: {
+		name: "add_file", properties: isLeaderOnly | preservesSnapshot, minVersion: protocol.Version5,
+		decode: adaptDecoder(decodeAddFile),
+	},
+	DropFile: {
+		name: "drop_file", properties: isShardWide | isAllowedOnSystemShard, minVersion: protocol.Version5,
+		decode: adaptDecoder(decodeDropFile),
 	},
 }
 

@@ -43,10 +43,14 @@ const (
 	RefusalDestinationUnavailable
 )
 
+// RefusalStaleCheck answers an entry whose Check omits a file. The leader checks the write again.
+const RefusalStaleCheck Refusal = 78
+
 var refusalNames = []string{
 	"none", "queue_full", "overload", "disk_behind", "replica_behind", "resource_limit", "no_quorum", "leader_changed",
 	"recovery_blocked", "not_initialized", "restoring", "upgrade_incomplete", "clock_skew", "transit_limit",
 	"client_limit", "timeout", "transfer_pending", "destination_unavailable",
+	RefusalStaleCheck: "stale_check",
 }
 
 func (r Refusal) String() string { return formatEnum(refusalNames, "refusal", uint8(r)) }

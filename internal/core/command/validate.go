@@ -19,6 +19,9 @@ func (c *Command) Validate(maxValueBytes int) error {
 	if !c.Kind.IsKnown() {
 		return fmt.Errorf("unknown command kind %d", uint8(c.Kind))
 	}
+	if c.Flags&FlagChecked != 0 {
+		return errCheckedByCaller
+	}
 	if c.HasResolvedWrite() {
 		write := c.GetResolvedWrite()
 		return write.Validate(maxValueBytes)

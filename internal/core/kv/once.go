@@ -78,7 +78,9 @@ func (s *Store) resolveWrite(request *command.Command, keyHash uint64, result *c
 }
 
 // WouldCancel reports whether a Resolve, Capture or Void would add the record of a cancellation.
-func (s *Store) WouldCancel(submitted *command.Command) bool {
+func (s *Store) WouldCancel(submitted *command.Command, check command.Check) bool {
+	s.outcomes.BeginCheck(check)
+	defer s.outcomes.EndCheck()
 	request := new(submitted.GetResolvedWrite())
 	digest, firstSentMs := s.outcomes.DigestRequest(request, command.HashKey(request.Key)), request.FirstSentMs
 	if request.Kind.IsClosing() {

@@ -101,8 +101,12 @@ func (s *Store) Apply(index uint64, encoded []byte, keyHash uint64, result *comm
 		}
 	case request.Kind == command.Stamp:
 		s.payments.ApplyStamp(request.GetStamp().UnixMs)
+	case request.Kind == command.Freeze || request.Kind == command.AddFile || request.Kind == command.DropFile:
+		s.applyArchiveStep(&request, result)
 	case request.Import.BackupID != s.restore.getActiveID():
 		s.refuseForRestore(result)
+	case request.NeedsCheck():
+		s.applyCheckedWrite(&request, command.PeekCheck(encoded), keyHash, index+s.versionOffset, result)
 	case request.Kind.HasOwnIdentity():
 		s.applyWriteOnce(&request, keyHash, index+s.versionOffset, result)
 	case request.Kind == command.BeginImport:

@@ -25,6 +25,7 @@ func (s *View) iterateSections(yield stateformat.YieldSection) {
 		s.Keys.YieldKeyedTombstones,
 		s.Keys.YieldImportHistory,
 		s.Outcomes.YieldIdempotencyTable,
+		s.Outcomes.YieldArchive,
 		s.Payments.YieldTransit,
 		s.Payments.YieldHolds,
 	} {

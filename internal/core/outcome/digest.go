@@ -45,7 +45,11 @@ func (s *State) HashKeyedIdentity(request *command.Command, keyHash uint64) uint
 
 // AppendIdentityInput appends what Identity.Hash covers.
 func AppendIdentityInput(dst []byte, request *command.Command) []byte {
-	return append(append(dst, request.RequestID[:]...), request.Key...)
+	return appendIdentityFields(dst, request.RequestID, request.Key)
+}
+
+func appendIdentityFields(dst []byte, id command.RequestID, key []byte) []byte {
+	return append(append(dst, id[:]...), key...)
 }
 
 // AppendArguments appends what Digest.Fingerprint covers.

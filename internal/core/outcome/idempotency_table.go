@@ -158,6 +158,16 @@ func (t *idempotencyTable) mergeSegment() {
 	}
 }
 
+// removeLastSegment returns its records. Their hashes then address its parent, which lacks them.
+func (t *idempotencyTable) removeLastSegment() []byte {
+	last := len(t.segments) - 1
+	removed := t.segments[last].data
+	t.replaceSegment(last, nil)
+	t.segments = sliceutil.DeleteElements(t.segments, last, last+1)
+	t.sweepCursor = min(t.sweepCursor, last)
+	return removed
+}
+
 // hasUnexpiredPartner reports whether record is that of a hold whose closing is in transit or unexpired, or that of a
 // closing whose hold's record is deferred. Both have one hash, and so one segment.
 func (g *generations) hasUnexpiredPartner(record retainedOutcome, segment []byte, isInTransit func(Identity) bool) bool {

@@ -57,7 +57,9 @@ func RefuseReuse(request *command.Command, result *command.Result) {
 }
 
 // HasRecord reports whether the identity of write has a record, so that the write would not be executed again.
-func (s *State) HasRecord(write *command.Command) bool {
+func (s *State) HasRecord(write *command.Command, check command.Check) bool {
+	s.BeginCheck(check)
+	defer s.EndCheck()
 	digest := s.DigestRequest(write, command.HashKey(write.Key))
 	_, _, found := s.FindFirstOutcome(&digest)
 	return found
@@ -77,7 +79,7 @@ func (s *State) FindFirstOutcome(digest *Digest) (first First, isPending, found 
 	}
 	first, found = s.openWrites.FindHoldOutcome(digest.Identity)
 	if !found {
-		first, found = s.idempotency.findOutcome(digest.Identity)
+		first, found = s.findRetained(digest.Identity)
 	}
 	return first, false, found
 }

@@ -44,7 +44,7 @@ func TestRestoredIdempotencyKeysKeepTheRestOfTheirRetention(t *testing.T) {
 	for elapsedMs := 0; elapsedMs <= kvtest.RetentionMs; elapsedMs += toleranceMs {
 		for index := range keyCount {
 			add, ageMs := buildAdd(index), (keyCount-index)*(intervalMs-1)+elapsedMs
-			if isKept := restored.Shards[0].GetOutcomes().HasRecord(&add); ageMs < kvtest.RetentionMs && !isKept || ageMs >= kvtest.RetentionMs+toleranceMs && isKept {
+			if isKept := restored.Shards[0].GetOutcomes().HasRecord(&add, command.Check{}); ageMs < kvtest.RetentionMs && !isKept || ageMs >= kvtest.RetentionMs+toleranceMs && isKept {
 				t.Fatalf("key %d has a record: %t, at an age of %d ms; the retention is %d ms", index, isKept, ageMs, kvtest.RetentionMs)
 			}
 		}

@@ -7,7 +7,11 @@
 // A Resolve that finds no record writes one, so that the write can never apply.
 package outcome
 
-import "bunting.example/wqkv/internal/core/secret"
+import (
+	"iter"
+
+	"bunting.example/wqkv/internal/core/secret"
+)
 
 // OpenWrites finds the writes that have taken effect and are not finished. The payments implement it.
 type OpenWrites interface {
@@ -15,6 +19,8 @@ type OpenWrites interface {
 	FindTransferOutcome(id Identity) (first First, found bool)
 	// FindHoldOutcome returns the outcome of the write that opened the hold with the identity id, while that is open.
 	FindHoldOutcome(id Identity) (first First, found bool)
+	// IterateTransferIdentities yields the identity of each transfer in transit, in the same order on every replica.
+	IterateTransferIdentities() iter.Seq[Identity]
 	// HasOpenWrites reports whether any hold or transfer is open.
 	HasOpenWrites() bool
 }
@@ -24,6 +30,7 @@ type State struct {
 	// requests has the outcomes of request IDs, and idempotency all others.
 	requests    outcomeTable
 	idempotency idempotencyTable
+	archiveState
 	requestHorizon
 	// version7HorizonMs is above the timestamp of every UUIDv7 that an old backup, from which the shard descends, has applied.
 	// It is 0 until the shard has received Horizons.
@@ -57,20 +64,27 @@ func (s *State) SetOpenWrites(openWrites OpenWrites) {
 // CountRequestOutcomes returns the number of outcomes of request IDs.
 func (s *State) CountRequestOutcomes() int64 { return s.requests.outcomeCount }
 
-// CountRetainedOutcomes returns the number of records in the idempotency table.
-func (s *State) CountRetainedOutcomes() int64 { return s.idempotency.recordCount }
+// CountRetainedOutcomes returns about the number of the other outcomes, those in files included.
+func (s *State) CountRetainedOutcomes() int64 {
+	recordCount, _, _ := s.countUnarchived()
+	return s.idempotency.recordCount + recordCount + s.archivedCount
+}
 
-// CountDataBytes returns the size of the outcomes. It is equal on equal replicas.
-func (s *State) CountDataBytes() int64 { return s.requests.dataBytes + s.idempotency.dataBytes }
+// CountDataBytes returns the size of the outcomes that are in no file. It is equal on equal replicas.
+func (s *State) CountDataBytes() int64 {
+	_, dataBytes, _ := s.countUnarchived()
+	return s.requests.dataBytes + s.idempotency.dataBytes + dataBytes
+}
 
 // CountMemoryBytes returns the allocated memory, unused capacity included.
 func (s *State) CountMemoryBytes() int64 {
-	return s.requests.getMemoryBytes() + s.idempotency.getMemoryBytes()
+	_, _, memoryBytes := s.countUnarchived()
+	return s.requests.getMemoryBytes() + s.idempotency.getMemoryBytes() + memoryBytes
 }
 
 // HasAnswered reports whether any write or Resolve has had an outcome. An expiry raises a horizon, so this stays true.
 func (s *State) HasAnswered() bool {
-	return s.requests.outcomeCount > 0 || s.idempotency.recordCount > 0 || s.horizonMs > 0 || s.idempotency.mayHaveForgottenKey(0)
+	return s.requests.outcomeCount > 0 || s.CountRetainedOutcomes() > 0 || s.horizonMs > 0 || s.idempotency.mayHaveForgottenKey(0)
 }
 
 // GetIdempotencyHorizonMs returns the wall time after which every first send of an idempotency key still has its record.

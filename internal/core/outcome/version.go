@@ -19,6 +19,8 @@ type LegacyRules interface {
 type UnkeyedIdentities interface {
 	// DigestRequest returns the digest of request for a key without a secret. partial lacks Hash and Fingerprint.
 	DigestRequest(request command.Command, partial Digest) Digest
+	// HashIdentity returns the Hash of an identity, from what AppendIdentityInput appends.
+	HashIdentity(input []byte) uint64
 	// FindDigest returns the unkeyed digest of request if that has a record and keyed has none.
 	FindDigest(request command.Command, keyed Digest) (digest Digest, found bool)
 }
@@ -48,7 +50,7 @@ func (s *State) ConvertToVersion5(arguments command.SetVersionArguments) {
 // SuspectUnkeyedRecords makes every later write look up its unkeyed identity too, unless the shard has no record.
 // A record does not say whether its key had a secret, so this follows each change of the secrets.
 func (s *State) SuspectUnkeyedRecords() {
-	if s.requests.outcomeCount > 0 || s.idempotency.recordCount > 0 || s.openWrites.HasOpenWrites() {
+	if s.requests.outcomeCount > 0 || s.CountRetainedOutcomes() > 0 || s.openWrites.HasOpenWrites() {
 		s.mayHaveUnkeyedRecords = true
 	}
 }

@@ -20,6 +20,7 @@ type View struct {
 	clockMs     int64
 	generations generations
 	segments    [][]byte
+	archiveView
 }
 
 type bucketView struct {
@@ -35,6 +36,7 @@ func (s *State) OpenView(clockMs int64) View {
 		lostHorizonMs:     s.lostHorizonMs,
 		buckets:           s.requests.freezeBuckets(),
 		clockMs:           clockMs,
+		archiveView:       s.openView(),
 		generations:       s.idempotency.generations,
 		segments:          make([][]byte, len(s.idempotency.segments)),
 	}

@@ -152,7 +152,7 @@ func (s *State) LoadSection(tag stateformat.SectionTag, fields *codec.Reader) bo
 			fields.Fail()
 		}
 	default:
-		return false
+		return s.loadArchiveSection(tag, fields)
 	}
 	return true
 }

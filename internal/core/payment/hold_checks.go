@@ -12,7 +12,9 @@ import (
 
 // AnswerClosedHold reports whether the identity of hold has a closing, but no open hold and no outcome, and then sets *result.
 // In the log, such a request would open a second hold. Only a shard that was below protocol version 4 has such a closing.
-func (s *State) AnswerClosedHold(hold *command.Command, result *command.Result) bool {
+func (s *State) AnswerClosedHold(hold *command.Command, check command.Check, result *command.Result) bool {
+	s.outcomes.BeginCheck(check)
+	defer s.outcomes.EndCheck()
 	digest := s.outcomes.DigestRequest(hold, command.HashKey(hold.Key))
 	if !s.outcomes.HasClosing(digest.Identity) {
 		return false

@@ -4,6 +4,8 @@
 package payment
 
 import (
+	"iter"
+
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/keys"
 	"bunting.example/wqkv/internal/core/outcome"
@@ -62,6 +64,13 @@ func (s *State) FindHoldOutcome(id outcome.Identity) (first outcome.First, found
 		return first, false
 	}
 	return open.getOutcome(), true
+}
+
+// IterateTransferIdentities implements outcome.OpenWrites.
+func (s *State) IterateTransferIdentities() iter.Seq[outcome.Identity] {
+	return func(yield func(outcome.Identity) bool) {
+		s.IterateTransfers(func(unsettled *Transfer) bool { return yield(unsettled.Identity) })
+	}
 }
 
 // HasOpenWrites implements outcome.OpenWrites.

@@ -318,7 +318,7 @@ func (s *Shard) FindStalledDestination(body []byte) quorum.ShardID {
 	destination := command.FindDataShard(command.HashKey(transfer.Transfer.Destination), int(transfer.ShardCount))
 	store := s.machine.getStore()
 	isStillStalled := store.GetPayments().IsLinkStalled(destination) && s.deliveries.hasOpenDelivery(destination)
-	if (isStillStalled || s.isLinkStalled(destination)) && !store.GetOutcomes().HasRecord(&transfer) {
+	if (isStillStalled || s.isLinkStalled(destination)) && !store.GetOutcomes().HasRecord(&transfer, command.Check{}) {
 		return destination
 	}
 	return 0

@@ -15,11 +15,11 @@ func (s *Shard) ReserveCapacity(body []byte) bool {
 	request := s.decodeWrite(body)
 	switch store := s.machine.getStore(); request.Kind {
 	case command.Put, command.Add, command.Import, command.Transfer:
-		return store.GetOutcomes().HasRecord(&request)
+		return store.GetOutcomes().HasRecord(&request, command.Check{})
 	case command.Restore:
 		return len(request.GetRestore().Records) == 0
 	case command.Resolve, command.Capture, command.Void:
-		if store.WouldCancel(&request) {
+		if store.WouldCancel(&request, command.Check{}) {
 			s.cancellationsAtLimit++
 			return s.cancellationsAtLimit <= maxCancellationsAtLimit
 		}

@@ -49,6 +49,15 @@ const (
 	ImportRunSection         SectionTag = 53
 )
 
+// These sections have the archive of outcomes, from protocol version 5 on.
+const (
+	CatalogSection      SectionTag = 68
+	FreezeSection       SectionTag = 69
+	FrozenTailSection   SectionTag = 70
+	CarriedBytesSection SectionTag = 71
+	TailSection         SectionTag = 72
+)
+
 // YieldSection takes one section, whose payload is valid until it returns. It returns false to end the iteration,
 // and so does every function that takes it.
 type YieldSection = func(tag SectionTag, payload []byte) bool

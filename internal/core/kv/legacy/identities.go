@@ -33,8 +33,11 @@ func (i *Identities) FindDigest(request command.Command, keyed outcome.Digest) (
 
 func (i *Identities) hashIdentity(request *command.Command) uint64 {
 	i.scratch = outcome.AppendIdentityInput(i.scratch[:0], request)
-	return xxh3.Hash(i.scratch)
+	return i.HashIdentity(i.scratch)
 }
+
+// HashIdentity implements outcome.UnkeyedIdentities.
+func (*Identities) HashIdentity(input []byte) uint64 { return xxh3.Hash(input) }
 
 func (i *Identities) computeFingerprint(request *command.Command) uint64 {
 	i.scratch = outcome.AppendArguments(i.scratch[:0], request, 0, xxh3.Hash(request.Value))

@@ -1,0 +1,42 @@
+package kv
+
+import (
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/outcome"
+)
+
+// applyArchiveStep executes a Freeze, an AddFile or a DropFile. It also runs during a restore, whose outcomes become files too.
+func (s *Store) applyArchiveStep(request *command.Command, result *command.Result) {
+	var hasEffect bool
+	switch {
+	case s.version < protocol.Version5:
+		refuseBeforeVersion5(result)
+		return
+	case request.Kind == command.Freeze:
+		hasEffect = s.outcomes.ApplyFreeze(request.GetFreeze())
+	case request.Kind == command.AddFile:
+		hasEffect = s.outcomes.ApplyAddFile(request.GetAddFile().File)
+	default:
+		hasEffect = s.outcomes.ApplyDropFile(request.GetDropFile())
+	}
+	if !hasEffect {
+		result.Status = command.StatusRejected
+		result.Reason = command.ReasonNotFound
+	}
+}
+
+// applyCheckedWrite executes a write whose answer can depend on the archive's files, with the records that check has of them.
+func (s *Store) applyCheckedWrite(request *command.Command, check command.Check, keyHash, version uint64, result *command.Result) {
+	if !s.outcomes.IsCheckCurrent(check) {
+		*result = outcome.BuildStaleCheckRefusal()
+		return
+	}
+	s.outcomes.BeginCheck(check)
+	if request.Kind.HasOwnIdentity() {
+		s.applyWriteOnce(request, keyHash, version, result)
+	} else {
+		s.applyPaymentStep(request, keyHash, version, result)
+	}
+	s.outcomes.EndCheck()
+}

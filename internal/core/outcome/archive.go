@@ -1,0 +1,174 @@
+package outcome
+
+// A retained outcome moves from the tail to the frozen tail, and from there to a file of the catalog. All three are
+// replicated state. The files are not, so Apply gets their records from the command.Check of each entry.
+//
+// Invariant: every retained outcome is in the tail, in the frozen tail, in a file of the catalog or in the table of
+// protocol version 4, unless the horizons cover its write. In that order, the records of one identity are newest first.
+
+import (
+	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/command"
+)
+
+// archiveState is empty below protocol version 5.
+type archiveState struct {
+	tail tail
+	// carriedBytes is the part of tail that the last Freeze has copied into it.
+	carriedBytes int64
+	// frozen is nil unless a tail waits for its file.
+	frozen  *FrozenTail
+	catalog archive.Catalog
+	// archivedCount is the number of records in the files of catalog. It counts some twice during a merge.
+	archivedCount int64
+	// check is that of the command in progress, and otherwise zero.
+	check command.Check
+}
+
+// ArchiveStatus is what the replication of files needs of a State. It does not change with the state, and any goroutine may use it.
+type ArchiveStatus struct {
+	Catalog archive.Catalog
+	// Frozen is nil unless a tail waits for its file.
+	Frozen *FrozenTail
+	// TailBytes is the size of the records that were written since the last Freeze.
+	TailBytes int64
+	// IsFreezeDue asks for a Freeze whatever TailBytes is. It is false while there is a frozen tail.
+	IsFreezeDue bool
+}
+
+// GetArchiveStatus takes constant time.
+func (s *State) GetArchiveStatus() ArchiveStatus {
+	return ArchiveStatus{Catalog: s.catalog, Frozen: s.frozen, TailBytes: s.GetTailBytes(), IsFreezeDue: s.isFreezeDue()}
+}
+
+// GetCatalog returns the shard's files, for queries. It changes with the state, and a copy of the value does not.
+func (s *State) GetCatalog() *archive.Catalog { return &s.catalog }
+
+// GetFrozenTail returns the tail that waits for its file, or nil.
+func (s *State) GetFrozenTail() *FrozenTail { return s.frozen }
+
+// GetTailBytes returns the size of the records that were written since the last Freeze.
+func (s *State) GetTailBytes() int64 {
+	return s.tail.dataBytes - s.carriedBytes + s.idempotency.dataBytes
+}
+
+func (s *State) isFreezeDue() bool { return false }
+
+// ApplyFreeze reports false, and changes nothing, unless freeze names the next tail and there is something to freeze.
+func (s *State) ApplyFreeze(freeze command.FreezeArguments) bool {
+	isEmpty := s.tail.recordCount == 0 && len(s.idempotency.segments) == 0
+	if s.frozen != nil || freeze.Tail != s.catalog.GetLastTail()+1 || isEmpty {
+		return false
+	}
+	s.drainTable(freeze.DrainBytes)
+	s.frozen = &FrozenTail{Number: freeze.Tail, time: archive.ConvertTime(freeze.UnixMs), records: s.tail}
+	s.tail = tail{}
+	s.carryCapturedHolds()
+	return true
+}
+
+// drainTable moves a part of the table of protocol version 4 to the tail. A hold and its closing are in one segment.
+func (s *State) drainTable(drainBytes int64) {
+	limitBytes := s.tail.dataBytes + max(drainBytes, 1)
+	for len(s.idempotency.segments) > 0 && s.tail.dataBytes < limitBytes {
+		for record := range iterateRetained(s.idempotency.removeLastSegment()) {
+			id, first := record.decode()
+			s.tail.addOutcome(id, first, 0)
+		}
+	}
+}
+
+// carryCapturedHolds copies to the new tail the outcome of each hold whose capture is in transit. The capture's
+// record will follow it there, so that the two are in one file, and expire together.
+func (s *State) carryCapturedHolds() {
+	for closing := range s.openWrites.IterateTransferIdentities() {
+		if closing.check&closingMark == 0 {
+			continue
+		}
+		hold := closing
+		hold.check &^= closingMark
+		s.frozen.records.visitRecords(hold.Hash, func(record archive.Record) {
+			if first, ok := matchRecord(record, hold); ok {
+				s.tail.addOutcome(hold, first, record.Time)
+			}
+		})
+	}
+	s.carriedBytes = s.tail.dataBytes
+}
+
+// ApplyAddFile reports false, and changes nothing, unless file has the frozen tail or is the next step of a merge.
+func (s *State) ApplyAddFile(file archive.Descriptor) bool {
+	switch {
+	case s.frozen != nil && file.Extent == s.frozen.GetExtent():
+		if file.Summary != s.frozen.GetSummary() || !s.catalog.AddTail(file) {
+			return false
+		}
+		s.frozen = nil
+	case !s.catalog.AddMerged(file):
+		return false
+	}
+	s.countArchived()
+	return true
+}
+
+// ApplyDropFile reports false, and changes nothing, if the catalog has no such file.
+func (s *State) ApplyDropFile(drop command.DropFileArguments) bool {
+	if !s.catalog.DropFile(drop.Name) {
+		return false
+	}
+	s.idempotency.sentHorizonMs = max(s.idempotency.sentHorizonMs, int64(s.catalog.GetHorizon())*1000)
+	s.RaiseIdempotencyHorizon(drop.UnixMs)
+	s.countArchived()
+	return true
+}
+
+func (s *State) countArchived() {
+	s.archivedCount = 0
+	for file := range s.catalog.ListFiles(archive.AllHashes) {
+		s.archivedCount += int64(file.RecordCount)
+	}
+}
+
+// findRetained returns the newest retained outcome of id.
+func (s *State) findRetained(id Identity) (first First, found bool) {
+	if first, ok := s.tail.findOutcome(id); ok {
+		return first, true
+	}
+	if s.frozen != nil {
+		if first, ok := s.frozen.records.findOutcome(id); ok {
+			return first, true
+		}
+	}
+	if first, ok := s.idempotency.findOutcome(id); ok {
+		return first, true
+	}
+	for record := range s.check.IterateRecords {
+		if first, ok := matchRecord(record, id); ok {
+			return first, true
+		}
+	}
+	return First{}, false
+}
+
+// RestoreArchived adds a record of a backup's archive, and reports whether it is well formed.
+// The records of one hash must arrive oldest first. A repeat changes no answer.
+func (s *State) RestoreArchived(record archive.Record) bool {
+	id, first, err := DecodeArchived(record)
+	if err != nil || record.Time > archive.MaxTime {
+		return false
+	}
+	s.CheckRestoredFingerprint(first.Fingerprint)
+	newest, found := s.findRetained(id)
+	if !found || newest != first {
+		s.tail.addOutcome(id, first, record.Time)
+	}
+	return true
+}
+
+func (a *archiveState) countUnarchived() (recordCount, dataBytes, memoryBytes int64) {
+	if a.frozen == nil {
+		return a.tail.recordCount, a.tail.dataBytes, a.tail.getMemoryBytes()
+	}
+	frozen := &a.frozen.records
+	return a.tail.recordCount + frozen.recordCount, a.tail.dataBytes + frozen.dataBytes, a.tail.getMemoryBytes() + frozen.getMemoryBytes()
+}
