@@ -12,7 +12,7 @@ func init() {
 		{
 			name: "minority_reads_in_simulator", file: "core/quorum/table.go",
 			original: effectiveThreshold, replacement: storedThreshold,
-			testPackage: "testsupport/sim", testName: "TestReplacedMinoritySeeds",
+			testPackage: "testsupport/sim", testName: "TestMinorityReplacedUnderLowReadThreshold",
 		},
 		{
 			name: "planner_ignores_minority", file: "core/planner/policy.go",

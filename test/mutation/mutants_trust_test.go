@@ -12,7 +12,7 @@ func init() {
 		{
 			name: "trust_verifies_disk_in_simulator", file: "core/engine/witness.go",
 			original: trustLoop, replacement: "e.markDiskVerified()\n" + trustLoop,
-			testPackage: "testsupport/sim", testName: "TestTrustSeeds",
+			testPackage: "testsupport/sim", testName: "TestTrustOfStalledVoterAfterReplacements",
 		},
 		{
 			name: "cleared_lost_state_verifies_disk", file: "core/engine/engine.go",
@@ -48,7 +48,7 @@ func init() {
 		{
 			name: "trusted_voter_is_observed_in_simulator", file: "core/replica/observation.go",
 			original: observability, replacement: "return isUnverified",
-			testPackage: "testsupport/sim", testName: "TestTrustSeedsThatDependOnObservation",
+			testPackage: "testsupport/sim", testName: "TestTrustBeforeReplacementsBesideStalledVoter",
 		},
 		{
 			name: "earlier_release_observes_trusted_voter", file: "core/replica/follower.go",

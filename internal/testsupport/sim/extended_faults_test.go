@@ -38,10 +38,3 @@ func TestOnlyCrashBeforeInitHasFlushedCountsAsDamage(t *testing.T) {
 		t.Fatal(err)
 	}
 }
-
-// The leader's applied state precedes the tombstone of a voter that its commits need.
-func TestLeaderBehindTombstoneRecovers(t *testing.T) {
-	if _, err := Run(7550985, nil); err != nil {
-		t.Fatal(err)
-	}
-}

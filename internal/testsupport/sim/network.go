@@ -40,8 +40,14 @@ type link struct {
 type messageFilter struct {
 	kind      replica.MessageKind
 	receivers nodeSet
+	// needsPayload lets the messages without a payload pass.
+	needsPayload bool
 	// releaseAt is zero to drop the frames.
 	releaseAt time.Duration
+}
+
+func (f *messageFilter) matches(message replica.Message) bool {
+	return message.Kind == f.kind && (!f.needsPayload || len(message.Payload) > 0)
 }
 
 type frame struct {
@@ -79,7 +85,7 @@ func (c *cluster) sendFrame(from, to *node, data []byte) {
 	if len(c.filters) > 0 || c.isWatchingIdleness || c.trace != nil {
 		messages := c.inspector.DecodeMessages(data)
 		for _, filter := range c.filters {
-			if filter.receivers.has(to) && slices.ContainsFunc(messages, func(m replica.Message) bool { return m.Kind == filter.kind }) {
+			if filter.receivers.has(to) && slices.ContainsFunc(messages, filter.matches) {
 				isLost, arrivalAt = isLost || filter.releaseAt == 0, max(arrivalAt, filter.releaseAt)
 			}
 		}

@@ -13,21 +13,16 @@ import (
 // TestRouterClassifiesWritesUnderLinkFaults concentrates on the faults that leave a write in doubt, so that few seeds catch the router's mutants.
 func TestRouterClassifiesWritesUnderLinkFaults(t *testing.T) {
 	names := []string{"client connections reset", "partial partition", "pause", "crash of one node", "disk stall", "message kind filtered", "graceful restart", "resource limit"}
-	for seed := range uint64(40) {
-		c := newCluster(seed, nil)
+	runDirectedSeeds(t, 40, func(c *cluster) {
 		s := drawScenario(c.random)
 		s.faults = slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return !slices.Contains(names, f.name) })
 		s.clientCount, s.routerCount, s.readPercent, s.requestInterval = 0, 3, 30, 10*millisecond
 		s.faultDuration, s.faultInterval = 2*time.Second, 50*millisecond
-		if err := c.catchViolation(func() {
-			c.start(s)
-			c.runFaultPhase()
-			c.runConvergencePhase()
-			c.checkLinearizability()
-		}); err != nil {
-			t.Fatalf("seed %d: %v", seed, err)
-		}
-	}
+		c.start(s)
+		c.runFaultPhase()
+		c.runConvergencePhase()
+		c.checkLinearizability()
+	}, "router: write reported as never applied", "router: unknown write resent")
 }
 
 // The leader logs a write and answers unknown. Every later attempt is refused, and the entry commits after the call.

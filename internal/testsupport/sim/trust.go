@@ -42,7 +42,9 @@ func (c *cluster) trustRandomNodes() {
 
 // replaceBesideTrustedStall replaces two nodes while the disk of a third is stalled, so that a commit must observe the third.
 // The operator truthfully vouches for all three before that, or for the third afterwards. The first machines then return, beside only the third.
-func (c *cluster) replaceBesideTrustedStall() {
+func (c *cluster) replaceBesideTrustedStall() { c.replaceBesideStall(c.drawPercent(50)) }
+
+func (c *cluster) replaceBesideStall(isTrustedFirst bool) {
 	const commandDuration, replacementDuration, returnDuration = 20 * millisecond, 2500 * millisecond, 1500 * millisecond
 	if c.hasLastingStall || c.damaged != 0 {
 		return
@@ -51,7 +53,6 @@ func (c *cluster) replaceBesideTrustedStall() {
 	order := c.random.Perm(len(c.nodes))
 	stalled := c.nodes[order[0]]
 	victims := c.nodes[order[1]].bit | c.nodes[order[2]].bit
-	isTrustedFirst := c.drawPercent(50)
 	if isTrustedFirst {
 		stalled.stop(powerLoss)
 		stalled.boot()
@@ -60,6 +61,8 @@ func (c *cluster) replaceBesideTrustedStall() {
 	c.scheduleRepairAfter(replacementDuration, func() { stalled.diskDelay = 0 })
 	if isTrustedFirst {
 		c.trustDisks(stalled.bit | victims)
+		// Entries in the stalled node's memory would supersede the first machines, although it has not flushed them.
+		c.scheduleRepairAfter(replacementDuration, c.addFilter(&messageFilter{kind: replica.Append, receivers: stalled.bit, needsPayload: true}))
 	}
 	c.schedule(commandDuration, func() {
 		if c.isInjecting {
