@@ -33,6 +33,7 @@ type benchOptions struct {
 	isHedging      switchValue
 	hotClientCount int
 	resultPath     string
+	outcomePath    string
 	windowTexts    []string
 }
 
@@ -55,7 +56,7 @@ Keys that contain other data are left alone unless --overwrite is given.`,
 	}
 	options.connection = addClientFlags(command)
 	options.addFlags(command.Flags())
-	command.AddCommand(newBenchMergeCommand())
+	command.AddCommand(newBenchMergeCommand(), newBenchResendCommand())
 	return command
 }
 
@@ -72,11 +73,12 @@ func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&config.AddPercent, "add-percent", config.AddPercent, "percentage of writes that are an Add instead of a compare-and-set")
 	flags.StringVar((*string)(&config.PaymentPattern), "payment-pattern", string(config.PaymentPattern), "payments: accounts (among them), merchant (all to --hot-key) or payroll (all from it)")
 	flags.IntVar(&config.HoldPercent, "hold-percent", 0, "payments: percentage of transfers that are a hold followed by a capture or a void")
-	flags.BoolVar(&config.UsesIdempotencyKeys, "idempotency-keys", false, "payments: send idempotency keys instead of request IDs")
+	flags.BoolVar(&config.UsesIdempotencyKeys, "idempotency-keys", false, "send idempotency keys, with first_sent_at, instead of request IDs")
+	flags.StringVar(&o.outcomePath, "outcome-file", "", "write the oldest 10,000 writes and one in 1,000 of the rest to this new `file`, for 'bench resend'")
 	flags.BoolVar(&config.UsesTurns, "turns", false, "with --interface go, do each compare-and-set as the client's Update does: in a turn, with no quorum read")
 	flags.IntVar(&config.ValueSize, "value-size", 0, "pad values to this many `bytes`; all writes are then compare-and-set")
 	flags.IntVar(&config.BatchSize, "batch-size", config.BatchSize, "keys per call in the batch-get and scan workloads")
-	flags.StringVar(&o.interfaceName, "interface", "go", "go, grpc, grpc-health (balanced by the library, with health checks), stream or json")
+	o.addInterfaceFlag(flags)
 	flags.StringSliceVar(&o.proxyAddresses, "proxy", nil, "`host:port` of each 'wqkv proxy' that gets the measured load; loading and verifying still use --endpoints")
 	flags.Var(&o.isHedging, "hedging", "hedge the Go client's reads")
 	flags.StringVar(&config.HotKey, "hot-key", config.HotKey, "merchant: the key to which each update adds 1; payments: the merchant or payroll account")
@@ -101,10 +103,24 @@ func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&config.RecordDeltas, "record-deltas", false, "add per-key deltas to the result file, so that a merge can name a wrong key")
 }
 
-func (o *benchOptions) validate() error {
-	switch {
-	case o.interfaceName != "go" && loadgen.HTTPStores[o.interfaceName] == nil:
+func (o *benchOptions) addInterfaceFlag(flags *pflag.FlagSet) {
+	flags.StringVar(&o.interfaceName, "interface", "go", "go, grpc, grpc-health (balanced by the library, with health checks), stream or json")
+}
+
+func (o *benchOptions) validateInterface() error {
+	if o.interfaceName != "go" && loadgen.HTTPStores[o.interfaceName] == nil {
 		return fmt.Errorf("--interface %q must be go, grpc, grpc-health, stream or json", o.interfaceName)
+	}
+	return nil
+}
+
+func (o *benchOptions) validate() error {
+	if err := o.validateInterface(); err != nil {
+		return err
+	}
+	switch {
+	case o.outcomePath != "" && !o.config.UsesIdempotencyKeys:
+		return errors.New("--outcome-file requires --idempotency-keys")
 	case o.interfaceName != "go" && o.config.UsesTurns:
 		return errors.New("--turns requires --interface go")
 	case o.interfaceName == "go" && len(o.proxyAddresses) > 0:
@@ -132,12 +148,12 @@ func (o *benchOptions) runBenchmark(command *cobra.Command) error {
 	// The file is created first, so that a bad path does not cost a whole run.
 	var resultFile *os.File
 	if o.resultPath != "" {
-		if resultFile, err = os.OpenFile(o.resultPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644); err != nil {
+		if resultFile, err = createNewFile(o.resultPath); err != nil {
 			return err
 		}
 		defer resultFile.Close()
 	}
-	result, err := o.generateLoad(command.Context())
+	result, err := o.generateRecordedLoad(command.Context())
 	if resultFile != nil {
 		if err != nil {
 			return errors.Join(err, os.Remove(o.resultPath))
@@ -159,6 +175,24 @@ func (o *benchOptions) runBenchmark(command *cobra.Command) error {
 		return err
 	}
 	return checkBenchVerified(&report)
+}
+
+func createNewFile(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+}
+
+// generateRecordedLoad keeps the outcome file of a failed run too, because its writes were acknowledged.
+func (o *benchOptions) generateRecordedLoad(ctx context.Context) (*loadgen.Result, error) {
+	if o.outcomePath == "" {
+		return o.generateLoad(ctx)
+	}
+	file, err := createNewFile(o.outcomePath)
+	if err != nil {
+		return nil, err
+	}
+	o.config.OutcomeLog = loadgen.NewOutcomeLog(file)
+	result, err := o.generateLoad(ctx)
+	return result, errors.Join(err, o.config.OutcomeLog.Flush(), file.Close())
 }
 
 func (o *benchOptions) generateLoad(ctx context.Context) (*loadgen.Result, error) {

@@ -33,6 +33,10 @@ func TestBenchRefusesInvalidInput(t *testing.T) {
 		{[]string{"--start-at", "other"}, exitUsage, "--start-at"},
 		{[]string{"--generator-count", "2", "--start-at", "1"}, exitUsage, "--result-file"},
 		{[]string{"--result-file", existingPath}, exitFailure, "file exists"},
+		{[]string{"--outcome-file", existingPath}, exitUsage, "--idempotency-keys"},
+		{[]string{"--outcome-file", existingPath, "--idempotency-keys"}, exitFailure, "file exists"},
+		{[]string{"--workload", "merchant", "--hot-operation", "update", "--idempotency-keys"}, exitUsage, "--hot-operation"},
+		{[]string{"resend", existingPath, "--interface", "other"}, exitUsage, "--interface"},
 		{[]string{"merge", existingPath}, exitFailure, "not a valid result file"},
 	} {
 		var stdout, stderr bytes.Buffer
@@ -43,5 +47,16 @@ func TestBenchRefusesInvalidInput(t *testing.T) {
 	}
 	if content, err := os.ReadFile(existingPath); string(content) != "content" {
 		t.Errorf("the existing file now contains %q, error %v", content, err)
+	}
+}
+
+func TestBenchResendsThroughAnotherInterface(t *testing.T) {
+	startTestCluster(t, 5)
+	for first, second := range map[string]string{"go": "json", "stream": "go"} {
+		path := filepath.Join(t.TempDir(), "outcomes")
+		runCommand(t, exitSuccess, "bench", "--keys", "100", "--rate", "500", "--duration", "500ms",
+			"--interface", first, "--idempotency-keys", "--outcome-file", path)
+		output := runCommand(t, exitSuccess, "bench", "resend", path, "--interface", second).stdout
+		requireSubstring(t, output, " 0 another answer, 0 expired, 0 failed")
 	}
 }

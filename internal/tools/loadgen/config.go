@@ -85,8 +85,10 @@ type Config struct {
 	WritePercent int
 	// AddPercent of the writes are an Add and the rest a compare-and-set. HoldPercent of the transfers are holds.
 	AddPercent, HoldPercent int
-	// UsesIdempotencyKeys identifies transfers by idempotency keys instead of request IDs.
+	// UsesIdempotencyKeys identifies the measured writes by idempotency keys instead of request IDs.
 	UsesIdempotencyKeys bool
+	// OutcomeLog, if set, receives those writes.
+	OutcomeLog *OutcomeLog
 	// UsesTurns makes each compare-and-set send the requests of Client.Update, whose read needs no quorum. It needs a routing client.
 	UsesTurns bool
 	// BatchSize is the number of keys per BatchGet or Scan.
@@ -169,8 +171,10 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--write-percent %d must be between 0 and 100", c.WritePercent)
 	case min(c.AddPercent, c.HoldPercent) < 0 || max(c.AddPercent, c.HoldPercent) > 100:
 		return fmt.Errorf("--add-percent %d and --hold-percent %d must be between 0 and 100", c.AddPercent, c.HoldPercent)
-	case c.Workload != Payments && (c.HoldPercent != 0 || c.UsesIdempotencyKeys || c.PaymentPattern != AmongAccounts):
-		return errors.New("--payment-pattern, --hold-percent and --idempotency-keys require --workload payments")
+	case c.Workload != Payments && (c.HoldPercent != 0 || c.PaymentPattern != AmongAccounts):
+		return errors.New("--payment-pattern and --hold-percent require --workload payments")
+	case c.UsesIdempotencyKeys && c.Workload == Merchant && c.HotOperation == HotUpdate:
+		return errors.New("--idempotency-keys excludes --hot-operation update, whose merged writes have request IDs")
 	case c.BatchSize < 1 || c.BatchSize > maxBatchSize:
 		return fmt.Errorf("--batch-size %d must be between 1 and %d", c.BatchSize, maxBatchSize)
 	case c.Timeout <= 0:

@@ -107,14 +107,34 @@ func (o *operation) submit(kind command.Kind) {
 		kind, o.request.Turn.Step = command.Turn, command.TurnTry
 	}
 	o.request.Kind = kind
+	if kind.IsRead() {
+		o.request.Flags = 0
+	}
 	if !kind.IsRead() && !kind.NamesEarlierWrite() {
-		o.request.RequestID = command.NewRequestID()
+		o.setIdentity()
 	}
 	o.store.Submit(&o.request, o.generator.ledger.origin.Add(o.getDeadline()), o.callback)
 }
 
+// setIdentity makes the request a new write.
+func (o *operation) setIdentity() {
+	config := o.generator.config
+	o.request.RequestID = command.NewRequestID()
+	if !config.UsesIdempotencyKeys {
+		return
+	}
+	o.request.Flags = command.FlagIdempotencyKey
+	if versioned, ok := config.BulkStore.(versionedStore); !ok || versioned.acceptsFirstSend() {
+		o.request.FirstSentMs = o.request.RequestID.UnixMilli()
+	}
+}
+
 func (o *operation) handleResult(result *command.Result) {
 	ledger, kind := o.generator.ledger, o.request.Kind
+	outcomeLog := o.generator.config.OutcomeLog
+	if outcomeLog != nil && o.request.HasIdempotencyKey() && result.Status.IsDefinite() {
+		outcomeLog.recordOutcome(&o.request, result)
+	}
 	switch {
 	case !result.Status.IsDefinite():
 		o.generator.abortIfDenied(result)

@@ -33,9 +33,6 @@ func (o *operation) drawPayment(now time.Duration) (source int) {
 		// The hold outlasts all attempts to close it, and returns its amount after an interrupted run.
 		request.Transfer.HoldTimeoutMs = (config.Timeout + resolveTimeout + 2*attemptTimeout).Milliseconds()
 	}
-	if config.UsesIdempotencyKeys {
-		request.Flags = command.FlagIdempotencyKey
-	}
 	return source
 }
 

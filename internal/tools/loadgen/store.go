@@ -15,7 +15,8 @@ type Store interface {
 	// Submit starts a single-key command and calls done exactly once, by about the
 	// deadline. The caller leaves request unchanged until then. The result is
 	// borrowed, and done may call Submit. Only an error status may be delivered
-	// before Submit returns.
+	// before Submit returns. With command.FlagIdempotencyKey, the text of
+	// RequestID is the idempotency key, so that every interface sends the same one.
 	Submit(request *command.Command, deadline time.Time, done func(*command.Result))
 	Close() error
 }
@@ -33,6 +34,11 @@ type Updater interface {
 	// Update replaces the value of key with modify(value), atomically and once.
 	// isUnknown reports that a failed update may have been applied.
 	Update(ctx context.Context, key string, modify func(value []byte) ([]byte, error)) (isUnknown bool, err error)
+}
+
+// versionedStore is a Store whose cluster may be too old for the first_sent_at of a write.
+type versionedStore interface {
+	acceptsFirstSend() bool
 }
 
 // isRetriable reports whether a further attempt can yield a definite outcome.

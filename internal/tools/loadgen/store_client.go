@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/network/transport"
 	"bunting.example/wqkv/internal/router"
@@ -42,8 +43,15 @@ func (s *clientStore) clone(ctx context.Context) (Store, error) {
 }
 
 func (s *clientStore) Submit(request *command.Command, deadline time.Time, done func(*command.Result)) {
+	if request.HasIdempotencyKey() {
+		keyed := *request
+		_ = keyed.SetIdempotencyKey(request.RequestID.String()) // the length of a UUID is valid
+		request = &keyed
+	}
 	s.Router.Submit(s.FindShard(request.Key), request, deadline, done)
 }
+
+func (s *clientStore) acceptsFirstSend() bool { return s.GetMap().Supports(protocol.Version5) }
 
 func (s *clientStore) Update(ctx context.Context, key string, modify func([]byte) ([]byte, error)) (isUnknown bool, err error) {
 	_, err = s.updater.Update(ctx, key, func(value []byte, _ bool) ([]byte, error) { return modify(value) })

@@ -5,6 +5,7 @@ import (
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/command"
@@ -22,18 +23,22 @@ func BuildOperation(request *command.Command) *wqkvv1.StreamOperation {
 	if request.HasIdempotencyKey() {
 		id, idempotencyKey = "", id
 	}
+	var firstSentAt *timestamppb.Timestamp
+	if request.FirstSentMs != 0 {
+		firstSentAt = timestamppb.New(time.UnixMilli(request.FirstSentMs))
+	}
 	if request.Condition.Overwrite {
 		expectedVersion = nil
 	}
 	switch request.Kind {
 	case command.Put:
 		operation.Request = &wqkvv1.StreamOperation_Put{Put: &wqkvv1.PutRequest{
-			Key: key, BinaryValue: append([]byte{}, request.Value...), RequestId: id, IdempotencyKey: idempotencyKey,
+			Key: key, BinaryValue: append([]byte{}, request.Value...), RequestId: id, IdempotencyKey: idempotencyKey, FirstSentAt: firstSentAt,
 			ExpectedVersion: expectedVersion, Overwrite: request.Condition.Overwrite,
 		}}
 	case command.Delete:
 		operation.Request = &wqkvv1.StreamOperation_Delete{Delete: &wqkvv1.DeleteRequest{
-			Key: key, RequestId: id, IdempotencyKey: idempotencyKey,
+			Key: key, RequestId: id, IdempotencyKey: idempotencyKey, FirstSentAt: firstSentAt,
 			ExpectedVersion: expectedVersion, Overwrite: request.Condition.Overwrite,
 		}}
 	case command.Add:
@@ -42,7 +47,7 @@ func BuildOperation(request *command.Command) *wqkvv1.StreamOperation {
 			minBalance = nil
 		}
 		operation.Request = &wqkvv1.StreamOperation_Add{Add: &wqkvv1.AddRequest{
-			Key: key, Delta: new(request.Add.Delta), RequestId: id, IdempotencyKey: idempotencyKey,
+			Key: key, Delta: new(request.Add.Delta), RequestId: id, IdempotencyKey: idempotencyKey, FirstSentAt: firstSentAt,
 			MinBalance: minBalance, MaxBalance: new(request.Add.MaxBalance), Create: request.Add.Create,
 		}}
 	case command.Resolve:
@@ -51,17 +56,17 @@ func BuildOperation(request *command.Command) *wqkvv1.StreamOperation {
 		if request.Transfer.HoldTimeoutMs != 0 {
 			operation.Request = &wqkvv1.StreamOperation_Hold{Hold: &wqkvv1.HoldRequest{
 				From: key, To: string(request.Transfer.Destination), Amount: request.Transfer.Amount,
-				MinBalance: request.Transfer.MinBalance, RequestId: id, IdempotencyKey: idempotencyKey,
+				MinBalance: request.Transfer.MinBalance, RequestId: id, IdempotencyKey: idempotencyKey, FirstSentAt: firstSentAt,
 				HoldTimeout: durationpb.New(time.Duration(request.Transfer.HoldTimeoutMs) * time.Millisecond),
 			}}
 			break
 		}
 		operation.Request = &wqkvv1.StreamOperation_Transfer{Transfer: &wqkvv1.TransferRequest{
 			From: key, To: string(request.Transfer.Destination), Amount: request.Transfer.Amount,
-			MinBalance: request.Transfer.MinBalance, RequestId: id, IdempotencyKey: idempotencyKey,
+			MinBalance: request.Transfer.MinBalance, RequestId: id, IdempotencyKey: idempotencyKey, FirstSentAt: firstSentAt,
 		}}
 	case command.Capture:
-		capture := &wqkvv1.CaptureRequest{From: key, RequestId: id, IdempotencyKey: idempotencyKey}
+		capture := &wqkvv1.CaptureRequest{From: key, RequestId: id, IdempotencyKey: idempotencyKey, FirstSentAt: firstSentAt}
 		if request.Capture.Amount != 0 {
 			capture.Amount = new(request.Capture.Amount)
 		} else {
@@ -69,7 +74,7 @@ func BuildOperation(request *command.Command) *wqkvv1.StreamOperation {
 		}
 		operation.Request = &wqkvv1.StreamOperation_Capture{Capture: capture}
 	case command.Void:
-		operation.Request = &wqkvv1.StreamOperation_Void{Void: &wqkvv1.VoidRequest{From: key, RequestId: id, IdempotencyKey: idempotencyKey}}
+		operation.Request = &wqkvv1.StreamOperation_Void{Void: &wqkvv1.VoidRequest{From: key, RequestId: id, IdempotencyKey: idempotencyKey, FirstSentAt: firstSentAt}}
 	default:
 		panic("rpcclient: no method for the command kind " + request.Kind.String())
 	}
