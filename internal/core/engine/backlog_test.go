@@ -328,7 +328,7 @@ func TestStateCopyOfDeposedLeaderReplacesNoLaterEntry(t *testing.T) {
 // It returns the longest wait for the link, and the share of the last second in which node 5 was ready.
 func writeBesideDistantMember(t *testing.T, delay time.Duration, bytesPerSecond int) (c *cluster, longestWait time.Duration, readyPercent int) {
 	const writeInterval, writeCount, sampleCount = 7 * time.Millisecond, 700, 140
-	c = startCluster(t)
+	c = createClusterWithSegments(t, largeSegmentBytes).initialize()
 	c.writeLargeValues(200, 200)
 	var delayed []frame
 	var arrivalTimes []time.Duration

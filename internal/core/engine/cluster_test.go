@@ -30,6 +30,13 @@ const (
 	startUnixMs                    = 1_800_000_000_000
 )
 
+const (
+	// smallSegmentBytes makes most tests cross the ends of log segments.
+	smallSegmentBytes = 2 << 10
+	// largeSegmentBytes is for tests that log many megabytes, since each new segment costs a pass over all others.
+	largeSegmentBytes = 256 << 10
+)
+
 var allNodes = []quorum.NodeID{1, 2, 3, 4, 5}
 
 type frame struct {
@@ -39,8 +46,9 @@ type frame struct {
 
 type cluster struct {
 	*scripted.Cluster
-	options    engine.Options
-	clusterMap *placement.Map
+	options      engine.Options
+	clusterMap   *placement.Map
+	segmentBytes int64
 	// nodes is indexed by node ID, from 1.
 	nodes    [nodeCount + 1]*node
 	inFlight []frame
@@ -57,7 +65,11 @@ type cluster struct {
 // createCluster returns empty nodes, and a map bound to their boot IDs that none of them has yet.
 // Votes and leaders stay where they are unless configure enables the planner.
 func createCluster(t testing.TB, configure ...func(*engine.Options)) *cluster {
-	c := &cluster{options: engine.DefaultOptions()}
+	return createClusterWithSegments(t, smallSegmentBytes, configure...)
+}
+
+func createClusterWithSegments(t testing.TB, segmentBytes int64, configure ...func(*engine.Options)) *cluster {
+	c := &cluster{options: engine.DefaultOptions(), segmentBytes: segmentBytes}
 	c.Cluster = scripted.New(t, scripted.Nodes{
 		Shard: dataShard, RunStep: c.stepAll, GetStatus: c.getStatus,
 		NewRequestID: func() command.RequestID { return command.BuildRequestID(c.getUnixMs(), 0, c.newID()) },
@@ -86,7 +98,11 @@ func createCluster(t testing.TB, configure ...func(*engine.Options)) *cluster {
 // startCluster returns an idle cluster that node 1 leads, with "old" stored on every node.
 func startCluster(t testing.TB, configure ...func(*engine.Options)) *cluster {
 	t.Helper()
-	c := createCluster(t, configure...)
+	return createCluster(t, configure...).initialize()
+}
+
+func (c *cluster) initialize() *cluster {
+	c.T.Helper()
 	c.sendMap(allNodes...)
 	c.waitForRecovery(allNodes...)
 	c.Put(1, "old")

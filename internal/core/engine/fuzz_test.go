@@ -42,7 +42,7 @@ func collectSamples(f testing.TB) samples {
 	c.nodes[1].engine.BeginShutdown()
 	c.Advance(settleDelay)
 
-	store, err := openStore(c.copyDisk(2, memfs.AsImage), 0)
+	store, err := openStore(c.copyDisk(2, memfs.AsImage), 0, smallSegmentBytes)
 	if err == nil {
 		_, err = store.Replay(func(_ uint64, batch []byte) error {
 			collected.batches = append(collected.batches, append([]byte(nil), batch...))
@@ -97,7 +97,7 @@ func FuzzReceiveStateCopy(f *testing.F) {
 // restoreBatches returns a disk whose log contains batches, and the error of Restore on it.
 func restoreBatches(t *testing.T, batches ...[]byte) (*memfs.FS, error) {
 	disk := memfs.New()
-	store, err := openStore(disk, 0)
+	store, err := openStore(disk, 0, smallSegmentBytes)
 	if err == nil {
 		_, err = engine.Restore(store, 1, 1)
 	}
@@ -107,7 +107,7 @@ func restoreBatches(t *testing.T, batches ...[]byte) (*memfs.FS, error) {
 		}
 	}
 	if disk.KillProcess(); err == nil {
-		store, err = openStore(disk, 0)
+		store, err = openStore(disk, 0, smallSegmentBytes)
 	}
 	if err != nil {
 		t.Fatal(err)

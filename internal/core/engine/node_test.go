@@ -44,8 +44,8 @@ type node struct {
 	finishStateLoad  func(isReadable bool)
 }
 
-func openStore(disk *memfs.FS, bootID uint64) (storage.Store, error) {
-	return storage.Open(storage.Options{Directory: "/data", ClusterName: "test", NodeName: "node", BootID: bootID, FS: disk, SegmentBytes: 2 << 10})
+func openStore(disk *memfs.FS, bootID uint64, segmentBytes int64) (storage.Store, error) {
+	return storage.Open(storage.Options{Directory: "/data", ClusterName: "test", NodeName: "node", BootID: bootID, FS: disk, SegmentBytes: segmentBytes})
 }
 
 // start replaces each node's process, after a power loss, by one that has only what is on its disk.
@@ -64,7 +64,7 @@ func (c *cluster) restartProcess(ids ...quorum.NodeID) {
 		n := &node{cluster: c, id: id, bootID: c.newID(), disk: c.nodes[id].disk, marker: c.nodes[id].marker, clockErrorMs: c.nodes[id].clockErrorMs}
 		n.disk.Crash(n.bootID)
 		var err error
-		if n.store, err = openStore(n.disk, n.bootID); err == nil {
+		if n.store, err = openStore(n.disk, n.bootID, c.segmentBytes); err == nil {
 			n.store.SetMarker(n.marker)
 			n.store.EnableSectorChecksums()
 			n.restored, err = engine.Restore(n.store, 1, c.options.RetainedLogBudgetBytes)

@@ -15,7 +15,7 @@ import (
 
 // startManyShards returns an idle cluster in which node 1 leads shardCount shards.
 func startManyShards(t *testing.T, shardCount int, configure ...func(*engine.Options)) *cluster {
-	c := createCluster(t, configure...)
+	c := createClusterWithSegments(t, largeSegmentBytes, configure...)
 	c.clusterMap.Shards = slices.Repeat([]placement.Shard{{Members: allNodes}}, shardCount)
 	c.sendMap(allNodes...)
 	c.Advance(2 * time.Second)
