@@ -1,9 +1,6 @@
 package engine
 
 import (
-	"cmp"
-	"fmt"
-
 	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/planner"
@@ -18,7 +15,7 @@ func (e *Engine) startRequest(request *Request) {
 		return
 	}
 	if !e.checkAdmission(target, kind, body, &e.scratch.result) {
-		e.counters.Refusals++
+		e.env.Refusals++
 		e.respond(ticket, &e.scratch.result)
 		return
 	}
@@ -62,16 +59,10 @@ func (e *Engine) checkAdmission(target *hostedShard, kind command.Kind, body []b
 		*refusal = buildExhausted(command.RefusalOverload, "the node is overloaded: too many requests are in flight")
 	case kind.IsRead():
 		return true
-	// The system shard must accept the new nodes that end a shortage.
-	case target.IsLeader() && target.GetShard() != quorum.SystemShard && !target.ReserveCapacity(body):
-		*refusal = buildExhausted(command.RefusalResourceLimit, cmp.Or(e.resourceLimit, "too many replicas of the key are near their memory or disk limit"))
 	case kind.IsShardWide():
 		return true
 	case target.IsDiskBehind() && target.IsLeader():
 		*refusal = buildExhausted(command.RefusalDiskBehind, "the node is overloaded: its disk is behind")
-	case kind == command.Transfer && target.FindStalledDestination(body) != 0:
-		message := fmt.Sprintf("shard %d, which has the key `to`, is not answering, so this attempt did not debit `from`", target.FindStalledDestination(body))
-		*refusal = command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalDestinationUnavailable, Message: message}
 	default:
 		return kind == command.Credit || e.checkIdentityTime(kind, body, refusal)
 	}

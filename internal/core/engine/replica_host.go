@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"strconv"
 	"time"
 
@@ -27,6 +28,10 @@ func (h *replicaHost) GetName(node quorum.NodeID) string {
 		return h.clusterMap.FindNode(node).Name
 	}
 	return strconv.FormatUint(uint64(node), 16)
+}
+
+func (h *replicaHost) DescribeResourceLimit() string {
+	return cmp.Or(h.resourceLimit, "too many replicas of the key are near their memory or disk limit")
 }
 
 func (h *replicaHost) GetHealth(node quorum.NodeID) shardpolicy.Health {

@@ -96,6 +96,7 @@ func (e *Engine) GetStatus() Status {
 	}
 	status.AwaitedReplicas, status.AwaitsWitnesses = e.listAwaitedReplicas(), e.AwaitsWitnesses()
 	status.Counters.Counters = e.env.Counters
+	status.Counters.Refusals = e.env.Refusals
 	e.monitor.ExportCounters(status.ReasonCounters)
 	e.planner.ExportCounters(status.ReasonCounters)
 	for _, hosted := range e.shardList {

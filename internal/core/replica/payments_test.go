@@ -28,6 +28,8 @@ func (n *node) FindClockBounds(uint64) (bounds shard.ClockBounds, found bool) { 
 
 func (n *node) IsForRestore() bool { return false }
 
+func (n *node) DescribeResourceLimit() string { return "" }
+
 func (n *node) SendClockMessage(quorum.NodeID, shard.ClockMessage) { panic("unexpected clock message") }
 
 func (n *node) FindMajorityLoss(quorum.ShardID) (since time.Duration, isLost bool) { return 0, false }

@@ -70,7 +70,7 @@ func (s *Shard) proposeChange(admitted request, write *command.Command, body []b
 		refusal = s.checkDestination(to)
 	}
 	switch {
-	case refusal.Status == command.StatusOK || write.Kind == command.Transfer && s.machine.getOutcomes().HasRecord(write, command.Check{}):
+	case refusal.Status == command.StatusOK || write.Kind == command.Transfer && s.machine.getOutcomes().HasRecord(write, command.PeekCheck(body)):
 		s.proposeWrite(admitted, body)
 	// Most probes end before their caller need retry.
 	case refusal.Refusal == command.RefusalNone && s.env.Now-admitted.receivedAt < replica.QueueTimeout/2:

@@ -303,11 +303,11 @@ func (s *Shard) abandonDeliveries() {
 	s.deliveries = deliveries{}
 }
 
-// FindStalledDestination returns the destination shard of an encoded Transfer if that has stopped answering, and otherwise 0.
+// findStalledDestination returns the destination shard of an encoded Transfer if that has stopped answering, and otherwise 0.
 // To refuse such a transfer keeps its amount in the account, instead of in transit for the length of an outage.
 // The store refuses it too once the stall is logged, and this saves that entry.
 // It returns 0 for a resend, which debits nothing and is owed its first outcome.
-func (s *Shard) FindStalledDestination(body []byte) quorum.ShardID {
+func (s *Shard) findStalledDestination(body []byte) quorum.ShardID {
 	if s.deliveries.stalledCount == 0 {
 		return 0
 	}
@@ -318,7 +318,7 @@ func (s *Shard) FindStalledDestination(body []byte) quorum.ShardID {
 	destination := command.FindDataShard(command.HashKey(transfer.Transfer.Destination), int(transfer.ShardCount))
 	store := s.machine.getStore()
 	isStillStalled := store.GetPayments().IsLinkStalled(destination) && s.deliveries.hasOpenDelivery(destination)
-	if (isStillStalled || s.isLinkStalled(destination)) && !store.GetOutcomes().HasRecord(&transfer, command.Check{}) {
+	if (isStillStalled || s.isLinkStalled(destination)) && !store.GetOutcomes().HasRecord(&transfer, command.PeekCheck(body)) {
 		return destination
 	}
 	return 0

@@ -1,28 +1,67 @@
 package shard
 
-import "bunting.example/wqkv/internal/core/command"
+// A leader refuses new writes at a limit, and new transfers to a stalled destination. It admits every command that
+// frees space or settles a recorded write: a refusal would otherwise keep a caller from learning an outcome.
+// That record may be in the archive, so these functions take a write with its check.
+
+import (
+	"fmt"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
+)
 
 // maxCancellationsAtLimit bounds the records, of about 30 bytes each, that one leader adds for unknown identities at a limit.
 const maxCancellationsAtLimit = 1024
 
-// ReserveCapacity reports whether the memory and disk limits admit a command. They admit every one that frees space or
-// settles a recorded write: a limit would otherwise keep a caller from learning an outcome until it has expired.
-func (s *Shard) ReserveCapacity(body []byte) bool {
-	if s.HasCapacity() {
-		s.cancellationsAtLimit = 0
-		return true
+// hasRoom reports whether the leader accepts new data. The system shard must accept the new nodes that end a shortage.
+func (s *Shard) hasRoom() bool { return s.HasCapacity() || s.GetShard() == quorum.SystemShard }
+
+// buildLimitRefusal returns the answer to a new write while hasRoom is false.
+func (s *Shard) buildLimitRefusal() command.Result {
+	return command.Result{Status: command.StatusExhausted, Refusal: command.RefusalResourceLimit, Message: s.env.Host.DescribeResourceLimit()}
+}
+
+// refuseNewWrite answers a command that the leader must not log now, and reports whether it has.
+// It runs at each attempt to route the command.
+func (s *Shard) refuseNewWrite(admitted request, body []byte) bool {
+	switch {
+	case !s.hasRoom() && s.needsRoom(body):
+		s.env.result = s.buildLimitRefusal()
+	case command.PeekKind(body) == command.Transfer && s.findStalledDestination(body) != 0:
+		const format = "shard %d, which has the key `to`, is not answering, so this attempt did not debit `from`"
+		message := fmt.Sprintf(format, s.findStalledDestination(body))
+		s.env.result = command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalDestinationUnavailable, Message: message}
+	default:
+		return false
 	}
+	s.env.Refusals++
+	s.respond(admitted)
+	return true
+}
+
+func (s *Shard) needsRoom(body []byte) bool {
 	request := s.decodeWrite(body)
 	switch store := s.machine.getStore(); request.Kind {
 	case command.Put, command.Add, command.Import, command.Transfer:
-		return store.GetOutcomes().HasRecord(&request, command.Check{})
+		return !store.GetOutcomes().HasRecord(&request, command.PeekCheck(body))
 	case command.Restore:
-		return len(request.GetRestore().Records) == 0
+		return len(request.GetRestore().Records) > 0
 	case command.Resolve, command.Capture, command.Void:
-		if store.WouldCancel(&request, command.Check{}) {
+		return s.cancellationsAtLimit >= maxCancellationsAtLimit && store.WouldCancel(&request, command.PeekCheck(body))
+	}
+	return false
+}
+
+// countCancellation precedes the proposal of each write.
+func (s *Shard) countCancellation(body []byte) {
+	if s.cancellationsAtLimit > 0 && s.hasRoom() {
+		s.cancellationsAtLimit = 0
+	}
+	if command.PeekKind(body).NamesEarlierWrite() && !s.hasRoom() {
+		request := s.decodeWrite(body)
+		if s.machine.getStore().WouldCancel(&request, command.PeekCheck(body)) {
 			s.cancellationsAtLimit++
-			return s.cancellationsAtLimit <= maxCancellationsAtLimit
 		}
 	}
-	return true
 }

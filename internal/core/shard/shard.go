@@ -28,6 +28,8 @@ type Host interface {
 	SendCredit(destination quorum.ShardID, credit *command.Command)
 	// FindMajorityLoss reports whether half of a shard's intended members are known to be down, and since when the last of them is.
 	FindMajorityLoss(id quorum.ShardID) (since time.Duration, isLost bool)
+	// DescribeResourceLimit returns the message of a refusal for memory or disk space.
+	DescribeResourceLimit() string
 	// GetStampMs returns the node's own wall-clock time, or 0 before protocol version 3.
 	GetStampMs() int64
 	ClockHost
@@ -53,6 +55,8 @@ type Env struct {
 	// CreditResendBudget is the number of credits that shards may still send in this tick. Without it, the credits that a
 	// new leader adopts would stall its node, and the takeover that follows would stall the next.
 	CreditResendBudget int
+	// Refusals counts the requests that a limit has refused.
+	Refusals uint64
 	// LostClockTime is the wall time that the clocks of led shards have not counted.
 	LostClockTime time.Duration
 	// IsJumpBackPending is true from a backward jump of the agreed time until it has lasted.
@@ -79,7 +83,7 @@ type Shard struct {
 	turnQueues []turnQueue
 	// pendingRequests and pendingBytes are this shard's part of the totals in Env.
 	pendingRequests, pendingBytes int
-	// cancellationsAtLimit counts those requested of this leader since it last had capacity for a write.
+	// cancellationsAtLimit counts those that this leader has proposed since it last had capacity for a write.
 	cancellationsAtLimit int
 	// isSecretLogged means that this leader's log gives every key a secret.
 	isSecretLogged bool
