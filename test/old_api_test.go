@@ -145,6 +145,9 @@ func TestNewClusterRefusesOldFormsOnEveryPath(t *testing.T) {
 
 func TestUpgradedClusterAcceptsOldFormsUntilAPIVersionIsSet(t *testing.T) {
 	c := startReleasedCluster(t, 5, 5)
+	if output, _ := c.runBinary("settings", "--endpoints", c.Endpoints[0]); !strings.Contains(output, "runs the previous release") {
+		t.Errorf("`wqkv settings` printed %q at a released node, expected the cause", output)
+	}
 	c.restartWith(binaryPath, c.Nodes[:3]...)
 	c.checkOldForms("mixed", true, c.Endpoints[0])
 	if err := c.runCommand("settings", "set", "api_version=5"); err == nil {
@@ -171,7 +174,10 @@ func TestUpgradedClusterAcceptsOldFormsUntilAPIVersionIsSet(t *testing.T) {
 		c.waitForOutput(form+" (last ", "status")
 	}
 
-	requireNoError(t, c.runCommand("settings", "set", "api_version=5"))
+	if output, _ := c.runBinary("settings", "set", "api_version=5", "--endpoints", c.Endpoints[0]); !strings.Contains(output, "needs a choice") {
+		t.Errorf("api_version=5 alone printed %q, expected a request to choose idempotency_retention", output)
+	}
+	requireNoError(t, c.runCommand("settings", "set", "api_version=5", "idempotency_retention=unlimited"))
 	c.checkOldForms("finished", false, c.Endpoints[4], proxy.APIURL)
 	c.restartWith(binaryPath, c.Nodes[0])
 	c.checkOldForms("restarted", false, c.Endpoints[0])

@@ -43,7 +43,7 @@ func (r *run) upgradeCluster() error {
 	cluster.Stop(syscall.SIGTERM, r.proxy)
 	r.proxy.SetBinary(r.binary)
 	err = errors.Join(err, r.proxy.Start(), r.probeOldForms(r.cluster, 4))
-	_, settingsErr := r.cluster.RunCommand(r.ctx, "settings", "set", "api_version=5")
+	_, settingsErr := r.cluster.RunCommand(r.ctx, "settings", "set", "api_version=5", "idempotency_retention=unlimited")
 	return errors.Join(err, settingsErr, r.probeOldForms(r.cluster, 5))
 }
 

@@ -36,7 +36,7 @@ type ClusterSettings struct {
 	RebuildDelay *durationpb.Duration `protobuf:"bytes,6,opt,name=rebuild_delay,json=rebuildDelay,proto3" json:"rebuild_delay,omitempty"`
 	// The target node count of a cell.
 	CellSize uint32 `protobuf:"varint,7,opt,name=cell_size,json=cellSize,proto3" json:"cell_size,omitempty"`
-	// How long an idempotency key returns its first outcome. Default: 24 hours.
+	// How long an idempotency key returns its first outcome. Default: unlimited, which is reported as 2^63-1 ns.
 	IdempotencyRetention *durationpb.Duration `protobuf:"bytes,8,opt,name=idempotency_retention,json=idempotencyRetention,proto3" json:"idempotency_retention,omitempty"`
 	// The cluster refuses clients from its creation until a restore has finished.
 	ForRestore    bool `protobuf:"varint,9,opt,name=for_restore,json=forRestore,proto3" json:"for_restore,omitempty"`
@@ -176,7 +176,9 @@ func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
 type SetSettingsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The new values by name, such as "api_version": "5".
-	Values        map[string]string `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Values map[string]string `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Required to shorten a retention.
+	Confirm       bool `protobuf:"varint,2,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +218,13 @@ func (x *SetSettingsRequest) GetValues() map[string]string {
 		return x.Values
 	}
 	return nil
+}
+
+func (x *SetSettingsRequest) GetConfirm() bool {
+	if x != nil {
+		return x.Confirm
+	}
+	return false
 }
 
 type Setting struct {
@@ -1967,7 +1976,9 @@ type ClusterStatus struct {
 	// The setting of that name. Below 5, the cluster accepts the old forms of requests.
 	ApiVersion uint32 `protobuf:"varint,40,opt,name=api_version,json=apiVersion,proto3" json:"api_version,omitempty"`
 	// The sum over the nodes that answered. Empty at api_version 5.
-	OldForms      []*OldFormUse `protobuf:"bytes,41,rep,name=old_forms,json=oldForms,proto3" json:"old_forms,omitempty"`
+	OldForms []*OldFormUse `protobuf:"bytes,41,rep,name=old_forms,json=oldForms,proto3" json:"old_forms,omitempty"`
+	// The setting of that name.
+	ReadOnly      bool `protobuf:"varint,42,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2154,6 +2165,13 @@ func (x *ClusterStatus) GetOldForms() []*OldFormUse {
 		return x.OldForms
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
 }
 
 type ShowShardRequest struct {
@@ -3640,9 +3658,10 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x15idempotency_retention\x18\b \x01(\v2\x19.google.protobuf.DurationR\x14idempotencyRetention\x12\x1f\n" +
 	"\vfor_restore\x18\t \x01(\bR\n" +
 	"forRestore\"\x14\n" +
-	"\x12GetSettingsRequest\"\x90\x01\n" +
+	"\x12GetSettingsRequest\"\xaa\x01\n" +
 	"\x12SetSettingsRequest\x12?\n" +
-	"\x06values\x18\x01 \x03(\v2'.wqkv.v1.SetSettingsRequest.ValuesEntryR\x06values\x1a9\n" +
+	"\x06values\x18\x01 \x03(\v2'.wqkv.v1.SetSettingsRequest.ValuesEntryR\x06values\x12\x18\n" +
+	"\aconfirm\x18\x02 \x01(\bR\aconfirm\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"u\n" +
@@ -3825,7 +3844,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x04load\x18\x1c \x01(\v2\r.wqkv.v1.LoadR\x04load\x12+\n" +
 	"\x11probation_seconds\x18\x1d \x01(\x01R\x10probationSeconds\x128\n" +
 	"\fsuppressions\x18\x1e \x03(\v2\x14.wqkv.v1.SuppressionR\fsuppressions\x12)\n" +
-	"\x10awaits_admission\x18( \x01(\bR\x0fawaitsAdmission\"\xbf\a\n" +
+	"\x10awaits_admission\x18( \x01(\bR\x0fawaitsAdmission\"\xdc\a\n" +
 	"\rClusterStatus\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x1d\n" +
 	"\n" +
@@ -3852,7 +3871,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\rblocked_moves\x18\x14 \x03(\v2\x14.wqkv.v1.BlockedMoveR\fblockedMoves\x12\x1f\n" +
 	"\vapi_version\x18( \x01(\rR\n" +
 	"apiVersion\x120\n" +
-	"\told_forms\x18) \x03(\v2\x13.wqkv.v1.OldFormUseR\boldForms\"^\n" +
+	"\told_forms\x18) \x03(\v2\x13.wqkv.v1.OldFormUseR\boldForms\x12\x1b\n" +
+	"\tread_only\x18* \x01(\bR\breadOnly\"^\n" +
 	"\x10ShowShardRequest\x12\x12\n" +
 	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x12\x16\n" +
 	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x12\x14\n" +

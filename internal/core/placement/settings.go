@@ -59,7 +59,8 @@ type Settings struct {
 	CellSize         int           // target node count of a cell
 	RequestRetention time.Duration // how long the outcome of a write is kept
 	RebuildDelay     time.Duration // how long a node is down before its replicas are rebuilt elsewhere
-	// IdempotencyRetention is 0 for the default, as in a cluster that began at protocol version 1: see GetIdempotencyRetention.
+	// IdempotencyRetention is 0 for the default of protocol versions 1 to 4: see GetIdempotencyRetention.
+	// Init gives a later cluster UnlimitedRetention.
 	IdempotencyRetention time.Duration
 	// IsForRestore makes the data shards refuse clients until a restore has finished. It needs protocol version 3.
 	IsForRestore bool

@@ -4,8 +4,8 @@ package placement
 // The commands and the Admin service list the table, and every node reads the field from its map.
 
 import (
+	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -16,16 +16,21 @@ import (
 // Setting is a cluster-wide parameter as operators see it.
 type Setting struct {
 	Name, Description string
-	// GetValue returns the value in effect, as a number or a string that setValue accepts.
+	// GetValue returns the value in effect, as a number, a bool or a string that setValue accepts.
 	GetValue func(*Map) any
 	// setValue is nil if the value is fixed at init.
 	setValue func(settings *Settings, text string) error
-	// minVersion is the lowest protocol version whose map encodes the value.
+	// minVersion is the lowest protocol version whose nodes accept a change of the value.
 	minVersion protocol.Version
 }
 
 // IsChangeable reports whether ChangeSettings accepts the setting.
 func (s *Setting) IsChangeable() bool { return s.setValue != nil }
+
+const (
+	idempotencyRetentionName = "idempotency_retention"
+	requireFirstSendName     = "require_first_sent_at"
+)
 
 var settingTable = []Setting{
 	{
@@ -61,14 +66,48 @@ var settingTable = []Setting{
 		},
 	},
 	{
-		Name:        "idempotency_retention",
-		Description: "how long the outcome of a write with an idempotency key is kept",
+		Name:        idempotencyRetentionName,
+		Description: "how long the outcome of a write with an idempotency key is kept: unlimited, or a duration",
 		GetValue:    func(m *Map) any { return FormatRetention(m.GetIdempotencyRetention()) },
+		minVersion:  protocol.Version5,
+		setValue: func(settings *Settings, text string) (err error) {
+			settings.IdempotencyRetention, err = ParseIdempotencyRetention(text)
+			return err
+		},
+	},
+	{
+		Name:        requireFirstSendName,
+		Description: "refuse keyed writes without first_sent_at; permanently true once a key may be forgotten",
+		GetValue:    func(m *Map) any { return m.RequiresFirstSend },
+		minVersion:  protocol.Version5,
+		setValue: func(settings *Settings, text string) error {
+			isRequired, err := parseBool(text)
+			if err == nil && settings.RequiresFirstSend && !isRequired {
+				return errors.New("it cannot be turned off, because the resend of a forgotten write would apply again")
+			}
+			settings.RequiresFirstSend = isRequired
+			return err
+		},
 	},
 	{
 		Name:        "request_retention",
 		Description: "how long the outcome of a write with a request ID is kept",
 		GetValue:    func(m *Map) any { return m.RequestRetention.String() },
+		minVersion:  protocol.Version5,
+		setValue: func(settings *Settings, text string) (err error) {
+			settings.RequestRetention, err = parseDuration(text, MaxFiniteRetention)
+			return err
+		},
+	},
+	{
+		Name:        "read_only",
+		Description: "refuse new writes; reads, resends, captures and voids continue",
+		GetValue:    func(m *Map) any { return m.IsReadOnly },
+		minVersion:  protocol.Version5,
+		setValue: func(settings *Settings, text string) (err error) {
+			settings.IsReadOnly, err = parseBool(text)
+			return err
+		},
 	},
 	{
 		Name:        "replica_count",
@@ -100,26 +139,6 @@ var settingTable = []Setting{
 // ListSettings returns every setting. The caller must not modify the slice.
 func ListSettings() []Setting { return settingTable }
 
-// ChangeSettings returns the next map, with all of values, which are indexed by name. It returns m if none differs.
-func (m *Map) ChangeSettings(values map[string]string) (*Map, error) {
-	next := m.cloneNextVersion()
-	isChanged := false
-	for _, name := range slices.Sorted(maps.Keys(values)) {
-		setting, err := m.findChangeableSetting(name)
-		if err != nil {
-			return nil, err
-		}
-		if err := setting.setValue(&next.Settings, values[name]); err != nil {
-			return nil, fmt.Errorf("%s: %w", name, err)
-		}
-		isChanged = isChanged || setting.GetValue(next) != setting.GetValue(m)
-	}
-	if !isChanged {
-		return m, nil
-	}
-	return next, next.validate()
-}
-
 // MayDeriveSettingsFrom reports whether m can have begun with the settings of initial.
 func (m *Map) MayDeriveSettingsFrom(initial *Map) bool {
 	return m.IsForRestore == initial.IsForRestore && !slices.ContainsFunc(settingTable, func(setting Setting) bool {
@@ -142,6 +161,13 @@ func (m *Map) findChangeableSetting(name string) (*Setting, error) {
 			name, setting.minVersion, m.ProtocolVersion)
 	}
 	return setting, nil
+}
+
+func parseBool(text string) (bool, error) {
+	if text != "true" && text != "false" {
+		return false, fmt.Errorf("value is %.64q, expected true or false", text)
+	}
+	return text == "true", nil
 }
 
 func parseCount(text string, minCount, maxCount int) (int, error) {

@@ -32,9 +32,12 @@ func TestOnlyNewClusterHasLatestAPIVersion(t *testing.T) {
 }
 
 func TestEveryChangeableSettingIsEncoded(t *testing.T) {
-	values := map[string]string{"api_version": "4", "max_concurrent_moves": "0", "rebuild_delay": "1h30m0s"}
+	values := map[string]string{
+		"api_version": "4", "max_concurrent_moves": "0", "rebuild_delay": "1h30m0s", "read_only": "true",
+		"idempotency_retention": "720h0m0s", "request_retention": "1h0m0s", "require_first_sent_at": "true",
+	}
 	original := buildSettingsMap(t, protocol.Latest)
-	changed, err := original.ChangeSettings(values)
+	changed, err := original.ChangeSettings(values, true)
 	if err != nil || changed.Version != original.Version+1 {
 		t.Fatalf("ChangeSettings returned %+v, error %v; expected the next version", changed, err)
 	}
@@ -51,7 +54,7 @@ func TestEveryChangeableSettingIsEncoded(t *testing.T) {
 			t.Errorf("%s is %s, expected %q", setting.Name, actual, expected)
 		}
 	}
-	if repeated, err := decoded.ChangeSettings(values); repeated != decoded || err != nil {
+	if repeated, err := decoded.ChangeSettings(values, true); repeated != decoded || err != nil {
 		t.Errorf("a repeat returned another map, or the error %v", err)
 	}
 }
@@ -67,12 +70,17 @@ func TestInvalidSettingsAreRefused(t *testing.T) {
 		{protocol.Version5, "rebuild_delay", "0s", "positive duration"},
 		{protocol.Version5, "rebuild_delay", "90", "positive duration"},
 		{protocol.Version5, "rebuild_delay", "2000000h", "at most"},
+		{protocol.Version5, "idempotency_retention", "0", "expected unlimited or a positive duration"},
+		{protocol.Version5, "idempotency_retention", "30d", "such as 720h"},
+		{protocol.Version5, "request_retention", "unlimited", "positive duration"},
+		{protocol.Version5, "read_only", "yes", "true or false"},
+		{protocol.Version4, "idempotency_retention", "unlimited", "requires protocol version 5"},
 		{protocol.Version5, "replica_count", "7", "fixed at init"},
 		{protocol.Version5, "api-version", "5", "not a setting"},
 		{protocol.Version4, "api_version", "5", "requires protocol version 5"},
 		{protocol.Version4, "max_concurrent_moves", "1", "requires protocol version 5"},
 	} {
-		_, err := buildSettingsMap(t, test.version).ChangeSettings(map[string]string{test.name: test.value})
+		_, err := buildSettingsMap(t, test.version).ChangeSettings(map[string]string{test.name: test.value}, true)
 		if err == nil || !strings.Contains(err.Error(), test.expectedText) {
 			t.Errorf("%s=%s gave the error %v, expected %q", test.name, test.value, err, test.expectedText)
 		}

@@ -11,7 +11,7 @@ import (
 func TestZeroConcurrentMovesPausesDrain(t *testing.T) {
 	t.Parallel()
 	s := startSimulation(t, buildNodes(0, 9, 1), placement.Settings{}, allMechanisms)
-	s.setMap(s.clusterMap.ChangeSettings(map[string]string{"max_concurrent_moves": "0"}))
+	s.setMap(s.clusterMap.ChangeSettings(map[string]string{"max_concurrent_moves": "0"}, false))
 	s.setMap(s.clusterMap.DrainNode("n1"))
 	s.runFor(20 * time.Second)
 	s.expectAtMost("joins", 0, getJoinCount)
@@ -24,7 +24,7 @@ func TestZeroConcurrentMovesPausesDrain(t *testing.T) {
 			t.Errorf("shard %d waits for %v, expected the setting", shard.ID, blocked)
 		}
 	}
-	s.setMap(s.clusterMap.ChangeSettings(map[string]string{"max_concurrent_moves": "1"}))
+	s.setMap(s.clusterMap.ChangeSettings(map[string]string{"max_concurrent_moves": "1"}, false))
 	s.runFor(30 * time.Second)
 	s.expectIntendedState()
 }

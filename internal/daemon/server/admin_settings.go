@@ -24,9 +24,18 @@ func (s *server) SetSettings(ctx context.Context, request *connect.Request[wqkvv
 	if len(request.Msg.Values) == 0 {
 		return nil, newError(connect.CodeInvalidArgument, "values is empty, expected at least one setting")
 	}
-	clusterMap, err := s.changeMap(ctx, func(current *placement.Map) (*placement.Map, error) {
-		return current.ChangeSettings(request.Msg.Values)
+	clusterMap, err := s.changeSettings(ctx, func(current *placement.Map) (*placement.Map, error) {
+		return current.ChangeSettings(request.Msg.Values, request.Msg.Confirm)
 	})
+	if err != nil {
+		return nil, err
+	}
+	return listSettings(clusterMap), nil
+}
+
+// changeSettings is changeMap, and then gives the map to every node that answers.
+func (s *server) changeSettings(ctx context.Context, change mapChange) (*placement.Map, error) {
+	clusterMap, err := s.changeMap(ctx, change)
 	if err != nil {
 		return nil, err
 	}
@@ -36,7 +45,7 @@ func (s *server) SetSettings(ctx context.Context, request *connect.Request[wqkvv
 	if err := joinErrors(s.pushMap(ctx, clusterMap, listCurrentNodes(clusterMap), 0)); err != nil {
 		s.config.Logger.Warn("some nodes get the settings later, by gossip", "version", clusterMap.Version, "error", err)
 	}
-	return listSettings(clusterMap), nil
+	return clusterMap, nil
 }
 
 func listSettings(clusterMap *placement.Map) *settingsResponse {

@@ -90,6 +90,9 @@ func ListCaveats(status *wqkvv1.ClusterStatus) (caveats []string) {
 			"Start these nodes, or repair their disks and links. If you cannot, no disk was rolled back, and the original of any cloned machine is off, "+
 			"run `wqkv recover trust-disks --rebooted`.", joinNames(slices.Compact(awaited))))
 	}
+	if status.ReadOnly {
+		caveats = append(caveats, "The cluster refuses new writes until `wqkv settings set read_only=false`.")
+	}
 	if count := len(status.ShardsRestoring); count > 0 {
 		caveats = append(caveats, fmt.Sprintf("%d shards refuse clients until a restore finishes. If none is running, run `wqkv restore`, which also resumes an interrupted one.", count))
 	}

@@ -46,7 +46,7 @@ func listAPIVersionCaveats(status *wqkvv1.ClusterStatus) []string {
 	}
 	return []string{
 		"The upgrade is unfinished: api_version is 4, which accepts ambiguous requests. " +
-			"Upgrade the clients and proxies, then run `wqkv settings set api_version=5`.",
+			"Upgrade the clients and proxies, then run `wqkv settings set api_version=5`, which asks for a choice of idempotency_retention.",
 		fmt.Sprintf("Attempts in the old forms since the nodes started: %s.", cmp.Or(strings.Join(uses, ", "), "none")),
 	}
 }

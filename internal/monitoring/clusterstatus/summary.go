@@ -16,6 +16,7 @@ func (v *View) Summarize(includeShards bool) *wqkvv1.ClusterStatus {
 	summary := &wqkvv1.ClusterStatus{
 		ClusterName: v.clusterMap.ClusterName, ClusterId: v.clusterMap.ClusterID, MapVersion: v.clusterMap.Version, Nodes: v.summarizeNodes(),
 		ProtocolVersion: uint32(v.clusterMap.ProtocolVersion), ApiVersion: uint32(v.clusterMap.GetAPIVersion()), OldForms: v.sumOldForms(),
+		ReadOnly: v.clusterMap.IsReadOnly,
 	}
 	summary.Load, summary.Events = sumLoads(summary.Nodes), v.mergeEvents()
 	nodes := indexNodes(summary.Nodes)

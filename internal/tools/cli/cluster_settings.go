@@ -17,7 +17,7 @@ func newSettingsCommand() *cobra.Command {
 		Use:   "settings",
 		Short: "Show or change the cluster's settings",
 		Example: `  wqkv settings
-  wqkv settings set api_version=5`,
+  wqkv settings set read_only=true`,
 		Args: cobra.NoArgs,
 	}
 	flags := addClientFlags(command)
@@ -38,13 +38,15 @@ func newSettingsSetCommand() *cobra.Command {
 		Short: "Change settings under load",
 		Long: "Change all the named settings, or none, and print the result. The change is in effect on every node\n" +
 			"that answers when the command returns, and reaches the others when they do.",
-		Example: `  wqkv settings set api_version=5
+		Example: `  wqkv settings set api_version=5 idempotency_retention=unlimited
+  wqkv settings set idempotency_retention=720h --confirm
   wqkv settings set rebuild_delay=30m max_concurrent_moves=1`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	flags := addClientFlags(command)
+	isConfirmed := command.Flags().Bool("confirm", false, "allow a shorter retention, which deletes older outcomes")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		request := &wqkvv1.SetSettingsRequest{Values: map[string]string{}}
+		request := &wqkvv1.SetSettingsRequest{Values: map[string]string{}, Confirm: *isConfirmed}
 		for _, argument := range arguments {
 			name, value, isAssignment := strings.Cut(strings.ToValidUTF8(argument, "\ufffd"), "=")
 			if !isAssignment {
@@ -64,13 +66,15 @@ func newSettingsSetCommand() *cobra.Command {
 	return command
 }
 
-// printSettings prints, under --json, one object with each setting's value, in which an integer is a number.
+// printSettings prints, under --json, one object with each setting's value, in which integers and bools are not strings.
 func printSettings(command *cobra.Command, list *wqkvv1.SettingList) error {
 	values := map[string]any{}
 	for _, setting := range list.Settings {
 		values[setting.Name] = setting.Value
 		if number, err := strconv.Atoi(setting.Value); err == nil {
 			values[setting.Name] = number
+		} else if isTrue, err := strconv.ParseBool(setting.Value); err == nil {
+			values[setting.Name] = isTrue
 		}
 	}
 	return printResult(command, values, func(output io.Writer) {

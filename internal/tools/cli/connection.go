@@ -213,6 +213,10 @@ func callAdmin[Request, Response any](ctx context.Context, flags *clientFlags, m
 	ctx, cancel := context.WithTimeout(ctx, flags.timeout)
 	defer cancel()
 	response, err := method(admin, ctx, connect.NewRequest(request))
+	if connect.CodeOf(err) == connect.CodeUnimplemented && !connect.IsWireError(err) {
+		return nil, connect.NewError(connect.CodeUnimplemented, fmt.Errorf("the node at %s runs the previous release, which lacks this command; "+
+			"restart it with this release, or pass only upgraded nodes in --endpoints", admin.Address))
+	}
 	if err != nil {
 		return nil, err
 	}

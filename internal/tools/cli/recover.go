@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
@@ -43,9 +42,6 @@ For a node that has moved, reboot or power off the earlier machine, then name th
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		request := &wqkvv1.GrantTrustRequest{FencedNodes: *fencedNodes, Rebooted: *isRebooted}
 		response, err := callAdmin(command.Context(), flags, wqkvv1connect.AdminClient.GrantTrust, request)
-		if connect.CodeOf(err) == connect.CodeUnimplemented {
-			return fmt.Errorf("the endpoint runs the previous release; restart the nodes that answer with this release: %w", err)
-		}
 		if err != nil {
 			return err
 		}

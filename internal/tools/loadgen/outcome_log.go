@@ -34,8 +34,11 @@ func buildFirstOutcome(kind command.Kind, result *command.Result) firstOutcome {
 	first := firstOutcome{Status: result.Status.String()}
 	// The resend of a rejected write can report the key's present version.
 	if result.Status == command.StatusOK && !kind.IsClosing() {
-		first.Version = result.Version
 		first.Balance = result.Balance
+	}
+	// The gRPC and JSON responses of protocol version 4 lack the version of a Transfer.
+	if result.Status == command.StatusOK && (kind == command.Put || kind == command.Add) {
+		first.Version = result.Version
 	}
 	return first
 }
