@@ -21,6 +21,103 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ReadArchiveFileRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The SHA-256 of the file.
+	Name          []byte `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadArchiveFileRequest) Reset() {
+	*x = ReadArchiveFileRequest{}
+	mi := &file_wqkv_v1_snapshot_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadArchiveFileRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadArchiveFileRequest) ProtoMessage() {}
+
+func (x *ReadArchiveFileRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_snapshot_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadArchiveFileRequest.ProtoReflect.Descriptor instead.
+func (*ReadArchiveFileRequest) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_snapshot_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ReadArchiveFileRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReadArchiveFileRequest) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+type ArchiveFilePart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Content       []byte                 `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveFilePart) Reset() {
+	*x = ArchiveFilePart{}
+	mi := &file_wqkv_v1_snapshot_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveFilePart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveFilePart) ProtoMessage() {}
+
+func (x *ArchiveFilePart) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_snapshot_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveFilePart.ProtoReflect.Descriptor instead.
+func (*ArchiveFilePart) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_snapshot_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ArchiveFilePart) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
 type ReadShardRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -48,7 +145,7 @@ type ReadShardRequest struct {
 
 func (x *ReadShardRequest) Reset() {
 	*x = ReadShardRequest{}
-	mi := &file_wqkv_v1_snapshot_proto_msgTypes[0]
+	mi := &file_wqkv_v1_snapshot_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -60,7 +157,7 @@ func (x *ReadShardRequest) String() string {
 func (*ReadShardRequest) ProtoMessage() {}
 
 func (x *ReadShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_snapshot_proto_msgTypes[0]
+	mi := &file_wqkv_v1_snapshot_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -73,7 +170,7 @@ func (x *ReadShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadShardRequest.ProtoReflect.Descriptor instead.
 func (*ReadShardRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_snapshot_proto_rawDescGZIP(), []int{0}
+	return file_wqkv_v1_snapshot_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReadShardRequest) GetShard() uint32 {
@@ -185,13 +282,16 @@ type ShardPart struct {
 	// From protocol version 5, in one part of a backup: the identities that were applied and have no record here,
 	// as in internal/core/outcome/backup_horizons.go.
 	IdentityHorizons []byte `protobuf:"bytes,40,opt,name=identity_horizons,json=identityHorizons,proto3" json:"identity_horizons,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From protocol version 5, in ReadShard: the shard's archive files, as in internal/core/archive/catalog_encoding.go.
+	// The values of all parts form one catalog.
+	ArchiveCatalog []byte `protobuf:"bytes,41,opt,name=archive_catalog,json=archiveCatalog,proto3" json:"archive_catalog,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardPart) Reset() {
 	*x = ShardPart{}
-	mi := &file_wqkv_v1_snapshot_proto_msgTypes[1]
+	mi := &file_wqkv_v1_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -203,7 +303,7 @@ func (x *ShardPart) String() string {
 func (*ShardPart) ProtoMessage() {}
 
 func (x *ShardPart) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_snapshot_proto_msgTypes[1]
+	mi := &file_wqkv_v1_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -216,7 +316,7 @@ func (x *ShardPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPart.ProtoReflect.Descriptor instead.
 func (*ShardPart) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_snapshot_proto_rawDescGZIP(), []int{1}
+	return file_wqkv_v1_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ShardPart) GetAppliedIndex() uint64 {
@@ -352,6 +452,13 @@ func (x *ShardPart) GetIdentityHorizons() []byte {
 	return nil
 }
 
+func (x *ShardPart) GetArchiveCatalog() []byte {
+	if x != nil {
+		return x.ArchiveCatalog
+	}
+	return nil
+}
+
 type InDoubtTransfer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -363,7 +470,7 @@ type InDoubtTransfer struct {
 
 func (x *InDoubtTransfer) Reset() {
 	*x = InDoubtTransfer{}
-	mi := &file_wqkv_v1_snapshot_proto_msgTypes[2]
+	mi := &file_wqkv_v1_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +482,7 @@ func (x *InDoubtTransfer) String() string {
 func (*InDoubtTransfer) ProtoMessage() {}
 
 func (x *InDoubtTransfer) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_snapshot_proto_msgTypes[2]
+	mi := &file_wqkv_v1_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +495,7 @@ func (x *InDoubtTransfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InDoubtTransfer.ProtoReflect.Descriptor instead.
 func (*InDoubtTransfer) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_wqkv_v1_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *InDoubtTransfer) GetFrom() string {
@@ -416,7 +523,12 @@ var File_wqkv_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x16wqkv/v1/snapshot.proto\x12\awqkv.v1\x1a\x10wqkv/v1/kv.proto\"\xfd\x02\n" +
+	"\x16wqkv/v1/snapshot.proto\x12\awqkv.v1\x1a\x10wqkv/v1/kv.proto\"B\n" +
+	"\x16ReadArchiveFileRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"+\n" +
+	"\x0fArchiveFilePart\x12\x18\n" +
+	"\acontent\x18\x01 \x01(\fR\acontent\"\xfd\x02\n" +
 	"\x10ReadShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x0fsnapshot_number\x18\x02 \x01(\x04R\x0esnapshotNumber\x12\x16\n" +
@@ -428,7 +540,7 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\x11reads_suspensions\x18\b \x01(\bR\x10readsSuspensions\x12#\n" +
 	"\rreads_secrets\x18\t \x01(\bR\freadsSecrets\x12%\n" +
 	"\x0eformat_version\x18\n" +
-	" \x01(\rR\rformatVersion\"\x9a\x06\n" +
+	" \x01(\rR\rformatVersion\"\xc3\x06\n" +
 	"\tShardPart\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.wqkv.v1.EntryR\aentries\x12\x1f\n" +
@@ -455,14 +567,16 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\vimport_runs\x18\x1e \x03(\x06R\n" +
 	"importRuns\x12,\n" +
 	"\x12has_all_tombstones\x18\x1f \x01(\bR\x10hasAllTombstones\x12+\n" +
-	"\x11identity_horizons\x18( \x01(\fR\x10identityHorizons\"M\n" +
+	"\x11identity_horizons\x18( \x01(\fR\x10identityHorizons\x12'\n" +
+	"\x0farchive_catalog\x18) \x01(\fR\x0earchiveCatalog\"M\n" +
 	"\x0fInDoubtTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x03R\x06amount2\x8b\x01\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount2\xdb\x01\n" +
 	"\tSnapshots\x12<\n" +
 	"\tReadShard\x12\x19.wqkv.v1.ReadShardRequest\x1a\x12.wqkv.v1.ShardPart0\x01\x12@\n" +
-	"\rReadShardRows\x12\x19.wqkv.v1.ReadShardRequest\x1a\x12.wqkv.v1.ShardPart0\x01B)Z'bunting.example/wqkv/api/wqkv/v1;wqkvv1b\x06proto3"
+	"\rReadShardRows\x12\x19.wqkv.v1.ReadShardRequest\x1a\x12.wqkv.v1.ShardPart0\x01\x12N\n" +
+	"\x0fReadArchiveFile\x12\x1f.wqkv.v1.ReadArchiveFileRequest\x1a\x18.wqkv.v1.ArchiveFilePart0\x01B)Z'bunting.example/wqkv/api/wqkv/v1;wqkvv1b\x06proto3"
 
 var (
 	file_wqkv_v1_snapshot_proto_rawDescOnce sync.Once
@@ -476,23 +590,27 @@ func file_wqkv_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_wqkv_v1_snapshot_proto_rawDescData
 }
 
-var file_wqkv_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_wqkv_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_wqkv_v1_snapshot_proto_goTypes = []any{
-	(*ReadShardRequest)(nil), // 0: wqkv.v1.ReadShardRequest
-	(*ShardPart)(nil),        // 1: wqkv.v1.ShardPart
-	(*InDoubtTransfer)(nil),  // 2: wqkv.v1.InDoubtTransfer
-	(*Entry)(nil),            // 3: wqkv.v1.Entry
+	(*ReadArchiveFileRequest)(nil), // 0: wqkv.v1.ReadArchiveFileRequest
+	(*ArchiveFilePart)(nil),        // 1: wqkv.v1.ArchiveFilePart
+	(*ReadShardRequest)(nil),       // 2: wqkv.v1.ReadShardRequest
+	(*ShardPart)(nil),              // 3: wqkv.v1.ShardPart
+	(*InDoubtTransfer)(nil),        // 4: wqkv.v1.InDoubtTransfer
+	(*Entry)(nil),                  // 5: wqkv.v1.Entry
 }
 var file_wqkv_v1_snapshot_proto_depIdxs = []int32{
-	3, // 0: wqkv.v1.ShardPart.entries:type_name -> wqkv.v1.Entry
-	2, // 1: wqkv.v1.ShardPart.in_doubt:type_name -> wqkv.v1.InDoubtTransfer
-	2, // 2: wqkv.v1.ShardPart.written_off:type_name -> wqkv.v1.InDoubtTransfer
-	0, // 3: wqkv.v1.Snapshots.ReadShard:input_type -> wqkv.v1.ReadShardRequest
-	0, // 4: wqkv.v1.Snapshots.ReadShardRows:input_type -> wqkv.v1.ReadShardRequest
-	1, // 5: wqkv.v1.Snapshots.ReadShard:output_type -> wqkv.v1.ShardPart
-	1, // 6: wqkv.v1.Snapshots.ReadShardRows:output_type -> wqkv.v1.ShardPart
-	5, // [5:7] is the sub-list for method output_type
-	3, // [3:5] is the sub-list for method input_type
+	5, // 0: wqkv.v1.ShardPart.entries:type_name -> wqkv.v1.Entry
+	4, // 1: wqkv.v1.ShardPart.in_doubt:type_name -> wqkv.v1.InDoubtTransfer
+	4, // 2: wqkv.v1.ShardPart.written_off:type_name -> wqkv.v1.InDoubtTransfer
+	2, // 3: wqkv.v1.Snapshots.ReadShard:input_type -> wqkv.v1.ReadShardRequest
+	2, // 4: wqkv.v1.Snapshots.ReadShardRows:input_type -> wqkv.v1.ReadShardRequest
+	0, // 5: wqkv.v1.Snapshots.ReadArchiveFile:input_type -> wqkv.v1.ReadArchiveFileRequest
+	3, // 6: wqkv.v1.Snapshots.ReadShard:output_type -> wqkv.v1.ShardPart
+	3, // 7: wqkv.v1.Snapshots.ReadShardRows:output_type -> wqkv.v1.ShardPart
+	1, // 8: wqkv.v1.Snapshots.ReadArchiveFile:output_type -> wqkv.v1.ArchiveFilePart
+	6, // [6:9] is the sub-list for method output_type
+	3, // [3:6] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
 	3, // [3:3] is the sub-list for extension extendee
 	0, // [0:3] is the sub-list for field type_name
@@ -510,7 +628,7 @@ func file_wqkv_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wqkv_v1_snapshot_proto_rawDesc), len(file_wqkv_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

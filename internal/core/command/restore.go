@@ -87,13 +87,18 @@ const (
 	RestoreIdentityHorizons RestoreStep = 40
 	// RestoreImports sets what a restoring shard knows of earlier imports to the ImportHistory in Records. It needs protocol version 5.
 	RestoreImports RestoreStep = 52
+	// RestoreChainedRecords is RestoreRecords for the RestoreBatch in Records, and adds it at most once.
+	// Its answer has a RestoreCursor as Value. It needs protocol version 5.
+	RestoreChainedRecords RestoreStep = 78
 )
 
 func (s RestoreStep) isKnown() bool {
 	return s <= RestoreRequestHorizon || s.needsVersion5()
 }
 
-func (s RestoreStep) needsVersion5() bool { return s == RestoreIdentityHorizons || s == RestoreImports }
+func (s RestoreStep) needsVersion5() bool {
+	return s == RestoreIdentityHorizons || s == RestoreImports || s == RestoreChainedRecords
+}
 
 // RestorePhase is the state of a shard with respect to one backup.
 type RestorePhase uint8

@@ -62,10 +62,8 @@ func (s *Store) ListPinnedCatalogs(now time.Duration) (catalogs []archive.Catalo
 	// A Credit can create a savepoint before the step that leases it.
 	for _, unleased := range s.savepoints.list {
 		if len(unleased.leaseIDs)+len(unleased.backupLeaseIDs) == 0 && !unleased.isExpired(now) {
-			catalogs = append(catalogs, unleased.view.getCatalog())
+			catalogs = append(catalogs, *unleased.view.Outcomes.GetCatalog())
 		}
 	}
 	return catalogs
 }
-
-func (s *View) getCatalog() archive.Catalog { return archive.Catalog{} }

@@ -117,7 +117,7 @@ func (s *Store) applySnapshotStep(index uint64, encoded []byte, result *command.
 		}
 		leased := s.findSavepoint(request.Number)
 		if request.IsBackup && !s.savepoints.renewPin(request.LeaseID) && leased != nil {
-			s.savepoints.addPin(request.LeaseID, leased.view.getCatalog())
+			s.savepoints.addPin(request.LeaseID, *leased.view.Outcomes.GetCatalog())
 		}
 		if leased != nil && leased.addLease(request) {
 			leased.keepers = cmp.Or(leased.keepers, request.Keepers)

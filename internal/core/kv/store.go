@@ -17,8 +17,9 @@ type Store struct {
 	outcomes *outcome.State
 	payments *payment.State
 	// secrets and restore are also read by those three.
-	secrets secret.Ranges
-	restore restoreState
+	secrets        secret.Ranges
+	restore        restoreState
+	restoreCursors restoreCursors
 	versionState
 	// versionOffset is added to a log index to give a version. It only rises.
 	versionOffset uint64
@@ -47,7 +48,7 @@ type PaymentStats struct {
 
 // NewStore returns an empty store.
 func NewStore() *Store {
-	s := &Store{}
+	s := &Store{restoreCursors: restoreCursors{}}
 	s.keys = keys.NewState(&s.secrets)
 	s.outcomes = outcome.NewState(&s.secrets)
 	s.payments = payment.NewState(s.keys, s.outcomes, &s.restore)

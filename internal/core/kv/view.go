@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"maps"
 	"math"
 	"sync/atomic"
 
@@ -20,10 +21,11 @@ type View struct {
 	Outcomes outcome.View
 	Payments payment.View
 
-	version       protocol.Version
-	versionOffset uint64
-	secrets       secret.Ranges
-	restore       restoreState
+	version        protocol.Version
+	versionOffset  uint64
+	secrets        secret.Ranges
+	restore        restoreState
+	restoreCursors restoreCursors
 	// number is the shard's snapshot number.
 	number   uint64
 	released atomic.Bool
@@ -35,14 +37,15 @@ type View struct {
 // Release, the first write to each page of s copies that page.
 func (s *Store) OpenView() *View {
 	return &View{
-		Keys:          s.keys.OpenView(),
-		Outcomes:      s.outcomes.OpenView(s.payments.GetClock().Ms),
-		Payments:      s.payments.OpenView(),
-		version:       s.version,
-		versionOffset: s.versionOffset,
-		secrets:       s.secrets,
-		restore:       s.restore,
-		number:        s.savepoints.number,
+		Keys:           s.keys.OpenView(),
+		Outcomes:       s.outcomes.OpenView(s.payments.GetClock().Ms),
+		Payments:       s.payments.OpenView(),
+		version:        s.version,
+		versionOffset:  s.versionOffset,
+		secrets:        s.secrets,
+		restore:        s.restore,
+		restoreCursors: maps.Clone(s.restoreCursors),
+		number:         s.savepoints.number,
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 func (s *View) iterateSections(yield stateformat.YieldSection) {
 	for _, yieldPart := range [...]func(stateformat.YieldSection) bool{
 		s.yieldOwnSections,
+		s.restoreCursors.yieldSection,
 		s.Payments.YieldClock,
 		s.Outcomes.YieldHorizons,
 		s.Payments.YieldWriteOffs,
@@ -72,6 +73,8 @@ func (s *Store) loadSection(tag stateformat.SectionTag, fields *codec.Reader) {
 		s.loadVersion(fields)
 	case stateformat.RestoreSection:
 		s.restore = restoreState{backupID: fields.Uint64(), isFinished: fields.Bool()}
+	case stateformat.RestoreCursorSection:
+		s.restoreCursors.loadSection(fields)
 	case stateformat.SnapshotNumberSection:
 		s.savepoints.number = fields.Uint64()
 	case stateformat.SecretSection:

@@ -23,6 +23,10 @@ const (
 // DatedHoldRecord is a HoldRecord's fields, followed by the hold's expires_at. It needs protocol version 5.
 const DatedHoldRecord RecordKind = 36
 
+// ArchivedOutcomeRecord is an outcome of a tail or an archive file: its hash (8), its time, and its body with its
+// length. It needs protocol version 5.
+const ArchivedOutcomeRecord RecordKind = 78
+
 // Record is an encoded record, and what a backup must know of it.
 type Record struct {
 	Encoded []byte

@@ -58,6 +58,9 @@ const (
 	TailSection         SectionTag = 72
 )
 
+// RestoreCursorSection has the cursors of a restore in progress, from protocol version 5 on.
+const RestoreCursorSection SectionTag = 78
+
 // YieldSection takes one section, whose payload is valid until it returns. It returns false to end the iteration,
 // and so does every function that takes it.
 type YieldSection = func(tag SectionTag, payload []byte) bool

@@ -1,8 +1,9 @@
 // Package backup reads a consistent snapshot of a running cluster, for a backup or an export, and restores a backup into a new cluster.
 //
-// A backup is one file per data shard, one of the transfers in flight, and a manifest. The manifest gets its name last,
+// A backup is one file per data shard, one of the transfers in flight, the archive files, and a manifest.
+// The manifest gets its name last,
 // after everything else is flushed, so a directory without it is incomplete. It contains
-// the SHA-256 of every shard file and of itself.
+// the SHA-256 of every shard file and of itself, and the shard files contain those of the archive files.
 package backup
 
 import (
@@ -12,8 +13,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
@@ -42,6 +45,11 @@ type Manifest struct {
 	Totals      *Totals     `json:"totals,omitempty"`
 	// Unmatched is absent if the backup conserves money.
 	Unmatched *Unmatched `json:"unmatched,omitempty"`
+	// ClusterID, RequiresFirstSend and Archive are absent below format version 5, whose readers would compute another checksum.
+	ClusterID string `json:"cluster_id,omitempty"`
+	// RequiresFirstSend means that the backup may lack the outcome of an idempotency key that has no first_sent_at.
+	RequiresFirstSend bool            `json:"requires_first_sent_at,omitempty"`
+	Archive           *ArchiveSummary `json:"archive,omitempty"`
 	// Checksum is the SHA-256 of the manifest's compact JSON with an empty Checksum. It identifies the backup.
 	Checksum string `json:"checksum"`
 
@@ -50,6 +58,24 @@ type Manifest struct {
 	InDoubt              []*wqkvv1.InDoubtTransfer `json:"-"`
 	// WrittenOff is stored in the shard files.
 	WrittenOff []*wqkvv1.InDoubtTransfer `json:"-"`
+	// Traffic is not stored. Only Create sets it.
+	Traffic *ArchiveTraffic `json:"-"`
+}
+
+// ArchiveSummary describes the archive files of a backup.
+type ArchiveSummary struct {
+	FileCount int   `json:"files"`
+	FileBytes int64 `json:"bytes"`
+	// LostFiles are the names of files that the catalogs list, and of which a salvage found no good copy.
+	LostFiles []string `json:"lost_files,omitempty"`
+}
+
+func summarizeArchive(files []archiveFile) *ArchiveSummary {
+	summary := &ArchiveSummary{FileCount: len(files)}
+	for _, file := range files {
+		summary.FileBytes += file.GetFileBytes()
+	}
+	return summary
 }
 
 // ShardFile describes one shard at one log index.
@@ -105,17 +131,21 @@ func (d *outputDirectory) commitManifest(manifest *Manifest) (err error) {
 	if err := d.writeFile(manifestName, func(file io.Writer) error {
 		encoder := json.NewEncoder(file)
 		encoder.SetIndent("", "  ")
-		return errors.Join(encoder.Encode(manifest), syncDirectory(d.path)) // the other files' names precede the manifest's
+		return errors.Join(encoder.Encode(manifest), syncPath(d.path)) // the other files' names precede the manifest's
 	}); err != nil {
 		return err
 	}
 	// Reading a large backup is slow, so a file may have been deleted since its verification.
-	for name := range checksums {
+	names := slices.Collect(maps.Keys(checksums))
+	if manifest.Archive != nil && manifest.Archive.FileCount > 0 {
+		names = append(names, archiveName)
+	}
+	for _, name := range names {
 		if _, err := os.Stat(filepath.Join(d.path, name)); err != nil {
 			return d.wrapError(err)
 		}
 	}
-	return syncDirectory(d.path)
+	return syncPath(d.path)
 }
 
 func readManifest(directory string) (*Manifest, error) {

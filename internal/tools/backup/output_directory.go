@@ -24,6 +24,8 @@ import (
 // and its lock tells a running or suspended backup from one that was killed.
 const claimName = "incomplete"
 
+const discardedName = "discarded"
+
 var (
 	shardNamePattern = regexp.MustCompile(`^shard-\d{5}\.pb$`)
 	// stagingNamePattern matches the results of rand.Text.
@@ -77,7 +79,8 @@ func claimDirectory(path string) (*outputDirectory, error) {
 	return d, nil
 }
 
-// replaceKilledRun takes over the staging directory of the run that left the claim, and discards that run's files.
+// replaceKilledRun takes over the staging directory of the run that left the claim, and discards that run's files,
+// except those of the archive.
 // It changes nothing if the directory has a manifest or any other file. The caller detects what remains.
 func (d *outputDirectory) replaceKilledRun() {
 	claimPath := filepath.Dir(d.stagingPath)
@@ -88,7 +91,9 @@ func (d *outputDirectory) replaceKilledRun() {
 	}
 	// A lock may not reach another machine, so only the rename has stopped that run from adding its manifest.
 	for _, entry := range d.listUnfinishedFiles() {
-		if entry.Name() != claimName {
+		if entry.Name() == archiveName {
+			d.withdrawArchive()
+		} else if entry.Name() != claimName {
 			d.discardFile(entry.Name())
 		}
 	}
@@ -98,7 +103,7 @@ func (d *outputDirectory) replaceKilledRun() {
 func (d *outputDirectory) listUnfinishedFiles() []fs.DirEntry {
 	entries, err := os.ReadDir(d.path)
 	if err != nil || slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
-		if entry.Name() == claimName {
+		if entry.Name() == claimName || entry.Name() == archiveName {
 			return !entry.IsDir()
 		}
 		return !entry.Type().IsRegular() || entry.Name() != transfersName && !shardNamePattern.MatchString(entry.Name())
@@ -106,6 +111,15 @@ func (d *outputDirectory) listUnfinishedFiles() []fs.DirEntry {
 		return nil
 	}
 	return entries
+}
+
+// resolveDirectory follows links once, because one such as /backups/latest may move to another backup meanwhile.
+// It returns an unusable path unchanged, for readManifest to report.
+func resolveDirectory(path string) string {
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved
+	}
+	return path
 }
 
 // createDirectory is os.MkdirAll, and flushes the names of path and of the ancestors that it creates.
@@ -125,20 +139,21 @@ func createDirectory(path string) error {
 
 // SyncParent flushes the name of path. That needs read access to its directory, without which it does nothing.
 func SyncParent(path string) error {
-	if err := syncDirectory(filepath.Join(path, "..")); !errors.Is(err, fs.ErrPermission) {
+	if err := syncPath(filepath.Join(path, "..")); !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
 	return nil
 }
 
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
+// syncPath flushes a directory or a file.
+func syncPath(path string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	defer directory.Close()
+	defer file.Close()
 	// By fsync(2), EINVAL means that the file system cannot flush a directory, as with a read-only one around a mount point.
-	if err := directory.Sync(); !errors.Is(err, syscall.EINVAL) {
+	if err := file.Sync(); !errors.Is(err, syscall.EINVAL) {
 		return err
 	}
 	return nil
@@ -191,12 +206,45 @@ func (d *outputDirectory) wrapError(err error) error {
 // discardFile moves the file name, if this run has written it, to where releaseClaim deletes it.
 func (d *outputDirectory) discardFile(name string) {
 	// One target name frees each file's space at the next rename, and needs no new directory block on a full disk.
-	_ = os.Rename(filepath.Join(d.path, name), filepath.Join(d.stagingPath, "discarded"))
+	_ = os.Rename(filepath.Join(d.path, name), filepath.Join(d.stagingPath, discardedName))
+}
+
+// getStagedArchive returns where the archive files are until publishArchive.
+func (d *outputDirectory) getStagedArchive() archiveDirectory {
+	return archiveDirectory(filepath.Join(d.stagingPath, archiveName))
+}
+
+// publishArchive moves files, which are all staged, into the backup, and deletes the other staged ones.
+func (d *outputDirectory) publishArchive(files []archiveFile) error {
+	staged := d.getStagedArchive()
+	if len(files) == 0 {
+		return d.wrapError(os.RemoveAll(string(staged)))
+	}
+	if err := staged.retainFiles(files); err != nil {
+		return d.wrapError(err)
+	}
+	return d.wrapError(os.Rename(string(staged), filepath.Join(d.path, archiveName)))
+}
+
+// withdrawArchive undoes publishArchive, if that has happened.
+func (d *outputDirectory) withdrawArchive() {
+	_ = os.Rename(filepath.Join(d.path, archiveName), string(d.getStagedArchive()))
+}
+
+// hasStagedArchive reports whether a repeat of the run would find archive files.
+func (d *outputDirectory) hasStagedArchive() bool {
+	entries, _ := os.ReadDir(string(d.getStagedArchive()))
+	return len(entries) > 0
 }
 
 // releaseClaim ignores failures: a restore reads only the files that the manifest names.
+// Staged archive files may have taken hours, so they stay, and the directory is then like that of a killed run.
 func (d *outputDirectory) releaseClaim() {
-	_ = os.RemoveAll(d.stagingPath)
+	if d.hasStagedArchive() {
+		_ = os.Remove(filepath.Join(d.stagingPath, discardedName))
+	} else {
+		_ = os.RemoveAll(d.stagingPath)
+	}
 	_ = os.Remove(filepath.Dir(d.stagingPath)) // fails if it contains another run's staging directory
 	_ = d.lock.Close()
 }

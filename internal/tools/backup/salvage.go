@@ -13,6 +13,7 @@ import (
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/network/identity"
 	"bunting.example/wqkv/internal/network/transport"
 	"bunting.example/wqkv/internal/router"
@@ -27,6 +28,8 @@ type Salvage struct {
 	clusterMap  *placement.Map
 	// shards[i] is data shard i+1.
 	shards []salvageChoice
+	// holders has, by shard, the nodes that have reported a replica.
+	holders map[quorum.ShardID][]*placement.Node
 	// missingShards have no replica that answered.
 	missingShards []int
 	// bootIDs are those of the processes whose reports decided, by node name.
@@ -36,7 +39,7 @@ type Salvage struct {
 // PrepareSalvage makes Create copy each shard from the replica that has the most, which needs no quorum.
 // Every host:port of addresses is asked for its map: the router's may be that of a removed node, or of one that cannot save a newer one.
 func (s *Source) PrepareSalvage(ctx context.Context, dialer transport.Dialer, addresses []string) (*Salvage, error) {
-	salvage := &Salvage{bootIDs: map[string]uint64{}}
+	salvage := &Salvage{bootIDs: map[string]uint64{}, holders: map[quorum.ShardID][]*placement.Node{}}
 	var reports []*wqkvv1.NodeStatus
 	for newest := s.Router.GetMap(); newest != salvage.clusterMap; addresses = nil {
 		salvage.clusterMap = newest
@@ -61,6 +64,7 @@ func (s *Source) PrepareSalvage(ctx context.Context, dialer transport.Dialer, ad
 			salvage.SilentNames = append(salvage.SilentNames, node.Name)
 		}
 		for _, status := range report.GetShards() {
+			salvage.holders[quorum.ShardID(status.Shard)] = append(salvage.holders[quorum.ShardID(status.Shard)], node)
 			if int(status.Shard) < len(replicas) && !status.Halted {
 				replicas[status.Shard] = append(replicas[status.Shard], reportedReplica{status, node})
 				hasOpenReplica = hasOpenReplica || status.Shard != 0 && !status.Restoring

@@ -24,12 +24,14 @@ type shardContent struct {
 	balances, held bulk.Sum
 	transit        payment.ShardTransit
 	writtenOff     []*wqkvv1.InDoubtTransfer
+	encodedCatalog []byte
 }
 
 func (c *shardContent) addPart(part *wqkvv1.ShardPart) error {
 	for _, entry := range part.Entries {
 		c.balances.AddValue(entry.Value)
 	}
+	c.encodedCatalog = append(c.encodedCatalog, part.ArchiveCatalog...)
 	c.writtenOff = append(c.writtenOff, part.WrittenOff...)
 	if err := c.transit.AppendPart(payment.ShardTransit{Links: part.Links, Transfers: part.Transfers, Proofs: part.LinkProofs, Suspensions: part.Suspensions}); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
@@ -31,6 +32,37 @@ type backupResult struct {
 	WrittenOff []doubtedTransfer `json:"written_off,omitempty"`
 	// IncompleteShards may lack acknowledged writes.
 	IncompleteShards []int `json:"incomplete_shards,omitempty"`
+	// Archive is absent if the backup has no archive files.
+	Archive *archiveResult `json:"archive,omitempty"`
+}
+
+type archiveResult struct {
+	*backup.ArchiveSummary
+	// ArchiveTraffic is nil in the result of a restore.
+	*backup.ArchiveTraffic
+}
+
+// printArchive accepts nil.
+func (r *archiveResult) printArchive(output io.Writer) {
+	if r == nil {
+		return
+	}
+	fmt.Fprintf(output, "archive:\t%d files, %s\n", r.FileCount, humanize.IBytes(uint64(r.FileBytes)))
+	if r.ArchiveTraffic != nil {
+		fmt.Fprintf(output, "archive downloaded:\t%s\n", humanize.IBytes(uint64(r.DownloadedBytes)))
+	}
+}
+
+// warnOfArchive prints a warning for the files that manifest, or the base that it was made from, lacks.
+func warnOfArchive(command *cobra.Command, manifest *backup.Manifest) {
+	if manifest.Traffic != nil && manifest.Traffic.BadBaseFileCount > 0 {
+		command.PrintErrf("warning: %d archive files of the base are absent, damaged or unreadable, as they may be in other backups that link to them. "+
+			"This backup does not use them; check the others with `wqkv restore --dry-run`\n", manifest.Traffic.BadBaseFileCount)
+	}
+	if manifest.Archive != nil && len(manifest.Archive.LostFiles) > 0 {
+		command.PrintErrf("warning: the salvage found no good copy of %d archive files. A restored cluster requires first_sent_at, "+
+			"and answers a resend of one of their idempotency keys with an error instead of its first outcome\n", len(manifest.Archive.LostFiles))
+	}
 }
 
 func convertTransfers(transfers []*wqkvv1.InDoubtTransfer) (converted []doubtedTransfer) {
@@ -43,12 +75,16 @@ func convertTransfers(transfers []*wqkvv1.InDoubtTransfer) (converted []doubtedT
 func printBackupResult(command *cobra.Command, status string, manifest *backup.Manifest, incompleteShards ...int) error {
 	result := backupResult{
 		status, manifest.Checksum, manifest.CountKeys(), manifest.StartedAt, manifest.FinishedAt, cmp.Or(manifest.Consistency, backup.ConsistencyNone), manifest.Totals, manifest.Unmatched,
-		convertTransfers(manifest.InDoubt), convertTransfers(manifest.WrittenOff), incompleteShards,
+		convertTransfers(manifest.InDoubt), convertTransfers(manifest.WrittenOff), incompleteShards, nil,
+	}
+	if manifest.Archive != nil {
+		result.Archive = &archiveResult{manifest.Archive, manifest.Traffic}
 	}
 	return printResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "backup:\t%.12s\nstatus:\t%s\nkeys:\t%d\ntaken:\t%s to %s\n", result.Checksum, status, result.KeyCount,
 			result.StartedAt.Format(time.RFC3339), result.FinishedAt.Format(time.RFC3339))
 		printTotals(output, result.Consistency, result.Totals)
+		result.Archive.printArchive(output)
 		if result.Unmatched != nil {
 			fmt.Fprintf(output, "unmatched links:\t%d\n", result.Unmatched.LinkCount)
 		}
@@ -72,19 +108,31 @@ func newBackupCommand() *cobra.Command {
 The backup is a consistent snapshot, taken while clients keep writing. It has every write acknowledged
 before it started, with the idempotency keys, the holds and the transfers in flight.
 A backup with a lower consistency than requested is kept, and gives the exit code 3.
+With --base, it takes the archive files that an earlier backup has from there. It is complete without that one.
 After an interruption, run the same command again.`,
 		Example: `  wqkv backup /backups/2027-01-07
+  wqkv backup /backups/2027-01-08 --base /backups/2027-01-07
   wqkv restore /backups/2027-01-07 --dry-run   # verify it`,
 		Args: expectArguments("DIRECTORY"),
 	}
 	flags := addSnapshotFlags(command)
 	// It saves a cluster whose disks are gone. It is off because it cannot know what a silent node has; see journal/snapshot.md.
 	isSalvage := command.Flags().Bool("salvage", false, "copy each shard from the memory of its furthest replica, when the cluster can no longer commit")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
+	baseDirectory := command.Flags().String("base", "", "link or copy unchanged archive files from the earlier backup in `DIRECTORY`, instead of downloading them")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		var base *backup.Base
+		if command.Flags().Changed("base") && *baseDirectory == "" {
+			return newUsageError("--base is empty, expected the directory of an earlier backup")
+		} else if *baseDirectory != "" {
+			if base, err = backup.OpenBase(*baseDirectory); err != nil {
+				return fmt.Errorf("no backup was made: %w", err)
+			}
+		}
 		progress := newPhaseProgress(command)
 		defer progress.endLine()
 		flags.reportStall = progress.reportStall
 		return flags.runOnSource(command, func(source *backup.Source) error {
+			source.Base = base
 			var salvage *backup.Salvage
 			if *isSalvage {
 				addresses, err := flags.parseNodeAddresses(flags.endpoints)
@@ -102,6 +150,7 @@ After an interruption, run the same command again.`,
 				return fmt.Errorf("no backup was made: %w", err)
 			}
 			progress.endLine()
+			warnOfArchive(command, manifest)
 			var incompleteShards []int
 			if salvage != nil {
 				incompleteShards = salvage.ListIncompleteShards()
@@ -164,6 +213,7 @@ Idempotency keys and holds carry over, and the transfers in flight are finished.
 		if progress.endLine(); verified.HasUnknownRetention() {
 			command.PrintErrln("note: this backup does not record its cluster's --idempotency-retention; the new cluster's must be at least as long")
 		}
+		warnOfArchive(command, verified.Manifest)
 		note := verified.DescribeRefusedRequestIDs(time.Now())
 		if note != "" {
 			command.PrintErrln("note:", note)

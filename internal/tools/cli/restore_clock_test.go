@@ -44,6 +44,9 @@ func TestRestoredRowsPassAFenceAheadOfThisMachine(t *testing.T) {
 				rowMs.Store(request.RequestID.UnixMilli())
 			case request.Kind == command.Restore && request.GetRestore().Step == command.RestoreFinish:
 				result.RestorePhase = command.PhaseRestored
+			case request.GetRestore().Step == command.RestoreChainedRecords:
+				batch, _ := command.DecodeRestoreBatch(request.GetRestore().Records)
+				result.Value = batch.ComputeCursor().AppendTo(nil)
 			}
 			call.Reply(result)
 		})

@@ -37,6 +37,9 @@ const (
 	SnapshotsReadShardProcedure = "/wqkv.v1.Snapshots/ReadShard"
 	// SnapshotsReadShardRowsProcedure is the fully-qualified name of the Snapshots's ReadShardRows RPC.
 	SnapshotsReadShardRowsProcedure = "/wqkv.v1.Snapshots/ReadShardRows"
+	// SnapshotsReadArchiveFileProcedure is the fully-qualified name of the Snapshots's ReadArchiveFile
+	// RPC.
+	SnapshotsReadArchiveFileProcedure = "/wqkv.v1.Snapshots/ReadArchiveFile"
 )
 
 // SnapshotsClient is a client for the wqkv.v1.Snapshots service.
@@ -45,6 +48,9 @@ type SnapshotsClient interface {
 	ReadShard(context.Context, *connect.Request[v1.ReadShardRequest]) (*connect.ServerStreamForClient[v1.ShardPart], error)
 	// ReadShardRows omits the outcomes and the tombstones. It requires the read role.
 	ReadShardRows(context.Context, *connect.Request[v1.ReadShardRequest]) (*connect.ServerStreamForClient[v1.ShardPart], error)
+	// ReadArchiveFile streams this node's copy of a file of ShardPart.archive_catalog, or fails with not_found.
+	// The caller verifies it. It requires the admin role.
+	ReadArchiveFile(context.Context, *connect.Request[v1.ReadArchiveFileRequest]) (*connect.ServerStreamForClient[v1.ArchiveFilePart], error)
 }
 
 // NewSnapshotsClient constructs a client for the wqkv.v1.Snapshots service. By default, it uses the
@@ -70,13 +76,20 @@ func NewSnapshotsClient(httpClient connect.HTTPClient, baseURL string, opts ...c
 			connect.WithSchema(snapshotsMethods.ByName("ReadShardRows")),
 			connect.WithClientOptions(opts...),
 		),
+		readArchiveFile: connect.NewClient[v1.ReadArchiveFileRequest, v1.ArchiveFilePart](
+			httpClient,
+			baseURL+SnapshotsReadArchiveFileProcedure,
+			connect.WithSchema(snapshotsMethods.ByName("ReadArchiveFile")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // snapshotsClient implements SnapshotsClient.
 type snapshotsClient struct {
-	readShard     *connect.Client[v1.ReadShardRequest, v1.ShardPart]
-	readShardRows *connect.Client[v1.ReadShardRequest, v1.ShardPart]
+	readShard       *connect.Client[v1.ReadShardRequest, v1.ShardPart]
+	readShardRows   *connect.Client[v1.ReadShardRequest, v1.ShardPart]
+	readArchiveFile *connect.Client[v1.ReadArchiveFileRequest, v1.ArchiveFilePart]
 }
 
 // ReadShard calls wqkv.v1.Snapshots.ReadShard.
@@ -89,12 +102,20 @@ func (c *snapshotsClient) ReadShardRows(ctx context.Context, req *connect.Reques
 	return c.readShardRows.CallServerStream(ctx, req)
 }
 
+// ReadArchiveFile calls wqkv.v1.Snapshots.ReadArchiveFile.
+func (c *snapshotsClient) ReadArchiveFile(ctx context.Context, req *connect.Request[v1.ReadArchiveFileRequest]) (*connect.ServerStreamForClient[v1.ArchiveFilePart], error) {
+	return c.readArchiveFile.CallServerStream(ctx, req)
+}
+
 // SnapshotsHandler is an implementation of the wqkv.v1.Snapshots service.
 type SnapshotsHandler interface {
 	// ReadShard streams all that a restore needs. It requires the admin role.
 	ReadShard(context.Context, *connect.Request[v1.ReadShardRequest], *connect.ServerStream[v1.ShardPart]) error
 	// ReadShardRows omits the outcomes and the tombstones. It requires the read role.
 	ReadShardRows(context.Context, *connect.Request[v1.ReadShardRequest], *connect.ServerStream[v1.ShardPart]) error
+	// ReadArchiveFile streams this node's copy of a file of ShardPart.archive_catalog, or fails with not_found.
+	// The caller verifies it. It requires the admin role.
+	ReadArchiveFile(context.Context, *connect.Request[v1.ReadArchiveFileRequest], *connect.ServerStream[v1.ArchiveFilePart]) error
 }
 
 // NewSnapshotsHandler builds an HTTP handler from the service implementation. It returns the path
@@ -116,12 +137,20 @@ func NewSnapshotsHandler(svc SnapshotsHandler, opts ...connect.HandlerOption) (s
 		connect.WithSchema(snapshotsMethods.ByName("ReadShardRows")),
 		connect.WithHandlerOptions(opts...),
 	)
+	snapshotsReadArchiveFileHandler := connect.NewServerStreamHandler(
+		SnapshotsReadArchiveFileProcedure,
+		svc.ReadArchiveFile,
+		connect.WithSchema(snapshotsMethods.ByName("ReadArchiveFile")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/wqkv.v1.Snapshots/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case SnapshotsReadShardProcedure:
 			snapshotsReadShardHandler.ServeHTTP(w, r)
 		case SnapshotsReadShardRowsProcedure:
 			snapshotsReadShardRowsHandler.ServeHTTP(w, r)
+		case SnapshotsReadArchiveFileProcedure:
+			snapshotsReadArchiveFileHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -137,4 +166,8 @@ func (UnimplementedSnapshotsHandler) ReadShard(context.Context, *connect.Request
 
 func (UnimplementedSnapshotsHandler) ReadShardRows(context.Context, *connect.Request[v1.ReadShardRequest], *connect.ServerStream[v1.ShardPart]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.Snapshots.ReadShardRows is not implemented"))
+}
+
+func (UnimplementedSnapshotsHandler) ReadArchiveFile(context.Context, *connect.Request[v1.ReadArchiveFileRequest], *connect.ServerStream[v1.ArchiveFilePart]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.Snapshots.ReadArchiveFile is not implemented"))
 }

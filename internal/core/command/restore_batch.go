@@ -1,0 +1,58 @@
+package command
+
+// A restored record may already be in an archive file, where Apply cannot find it. So a repeat must be recognized by
+// its position. The records that one shard gets form streams, which every run of a restore cuts into the same batches.
+// A stream's cursor is a hash chain over its batches: a shard takes a batch only if it follows its own cursor,
+// and answers with that cursor, up to which a repeated run then skips. A run that would send other records never
+// meets the cursor, and fails.
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/zeebo/xxh3"
+
+	"bunting.example/wqkv/internal/base/codec"
+)
+
+// MaxRestoreBatchBytes is the largest RestoreBatch.Records.
+const MaxRestoreBatchBytes = MaxValueBytes - binary.MaxVarintLen16 - 8
+
+// RestoreCursor identifies the batches of a stream so far. It is 0 before the first.
+type RestoreCursor uint64
+
+// RestoreBatch is the Records of a RestoreChainedRecords step.
+type RestoreBatch struct {
+	Stream uint16
+	// Previous is the cursor after the batch before this one.
+	Previous RestoreCursor
+	// Records are kv.Records, back to back.
+	Records []byte
+}
+
+// ComputeCursor returns the stream's cursor after b.
+func (b RestoreBatch) ComputeCursor() RestoreCursor {
+	return RestoreCursor(xxh3.HashSeed(b.Records, uint64(b.Previous)))
+}
+
+// AppendTo appends the encoding of b.
+func (b RestoreBatch) AppendTo(dst []byte) []byte {
+	return append(b.Previous.AppendTo(binary.AppendUvarint(dst, uint64(b.Stream))), b.Records...)
+}
+
+// DecodeRestoreBatch parses what RestoreBatch.AppendTo wrote. Records aliases encoded.
+func DecodeRestoreBatch(encoded []byte) (RestoreBatch, error) {
+	reader := codec.NewReader(encoded)
+	batch := RestoreBatch{Stream: uint16(reader.Count(math.MaxUint16)), Previous: RestoreCursor(reader.Uint64())}
+	batch.Records = reader.Take(reader.Len())
+	return batch, reader.Finish()
+}
+
+// AppendTo appends the encoding of c, which is the Value of the answer to a batch.
+func (c RestoreCursor) AppendTo(dst []byte) []byte { return codec.AppendUint64(dst, uint64(c)) }
+
+// DecodeRestoreCursor parses what RestoreCursor.AppendTo wrote.
+func DecodeRestoreCursor(encoded []byte) (RestoreCursor, error) {
+	reader := codec.NewReader(encoded)
+	return RestoreCursor(reader.Uint64()), reader.Finish()
+}

@@ -1,0 +1,310 @@
+package backup
+
+// Any member of a shard serves its archive files. The snapshot pins them there, but a restart or a resource limit
+// ends a node's pin, and --no-snapshot has none. So a file that no node has was probably merged: the backup then
+// starts again from a new catalog, and keeps the files that it has. Only a file that is still listed is lost.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/base/timeutil"
+	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/network/identity"
+	"bunting.example/wqkv/internal/tools/bulk"
+)
+
+// maxCatalogCount bounds the attempts of a backup that find files of their catalogs gone.
+const maxCatalogCount = 10
+
+var errOutdatedCatalog = errors.New("the cluster merges archive files faster than they are downloaded")
+
+// ArchiveTraffic says where the archive files of a new backup came from.
+type ArchiveTraffic struct {
+	DownloadedBytes int64 `json:"downloaded_bytes"`
+	// ReusedBytes are from the base or from an interrupted run.
+	ReusedBytes int64 `json:"reused_bytes"`
+	// BadBaseFileCount files of the base were absent, damaged or unreadable.
+	BadBaseFileCount int `json:"bad_base_files"`
+}
+
+// archiveFile is a file that the catalog of shard lists.
+type archiveFile struct {
+	shard quorum.ShardID
+	*archive.Descriptor
+}
+
+// listArchiveFiles returns each name once. Files of few tails are first, because they are merged soonest.
+func listArchiveFiles(catalogs []archive.Catalog) (files []archiveFile) {
+	isListed := map[archive.Name]bool{} // empty files of two shards can be equal
+	for index := range catalogs {
+		for descriptor := range catalogs[index].ListFiles(archive.AllHashes) {
+			if !isListed[descriptor.Name] {
+				isListed[descriptor.Name] = true
+				files = append(files, archiveFile{quorum.ShardID(index + 1), descriptor})
+			}
+		}
+	}
+	slices.SortStableFunc(files, func(a, b archiveFile) int {
+		return cmp.Compare(a.Tails.Last-a.Tails.First, b.Tails.Last-b.Tails.First)
+	})
+	return files
+}
+
+// fileFailure is a file that no node has delivered.
+type fileFailure struct {
+	archiveFile
+	// refusalCount of the nodeCount nodes have answered that they lack it, or have sent a damaged copy.
+	refusalCount, nodeCount int
+	// err is the last error, and that of a node that did not answer if there is one.
+	err error
+}
+
+// archiveDownload collects the archive files of one backup, through all its snapshots.
+type archiveDownload struct {
+	*Source
+	output   *outputDirectory
+	progress bulk.Progress
+	// catalogCount counts the calls of obtainFiles that have returned errOutdatedCatalog.
+	catalogCount int
+	// wasMissing has the files that have caused such a return.
+	wasMissing map[archive.Name]bool
+
+	mutex sync.Mutex
+	// isStored has the files that are verified and flushed.
+	isStored map[archive.Name]bool
+	traffic  ArchiveTraffic
+	// storedBytes and totalBytes count the files of the present catalogs.
+	storedBytes, totalBytes int64
+}
+
+func newArchiveDownload(source *Source, output *outputDirectory, progress bulk.Progress) *archiveDownload {
+	return &archiveDownload{
+		Source: source, output: output, progress: progress,
+		wasMissing: map[archive.Name]bool{}, isStored: map[archive.Name]bool{},
+		traffic: ArchiveTraffic{BadBaseFileCount: source.Base.countAbsentFiles()},
+	}
+}
+
+// runAttempts repeats attempt, which calls obtainFiles, while its catalogs are outdated.
+func (d *archiveDownload) runAttempts(attempt func() error) error {
+	for {
+		err := attempt()
+		if !errors.Is(err, errOutdatedCatalog) || d.catalogCount == maxCatalogCount {
+			return err
+		}
+	}
+}
+
+// obtainFiles stores files in the staging directory. Only a salvage continues without some, which it returns.
+func (d *archiveDownload) obtainFiles(ctx context.Context, files []archiveFile) (lost []archive.Name, err error) {
+	if len(files) == 0 {
+		return nil, nil
+	}
+	if err := os.Mkdir(string(d.output.getStagedArchive()), directoryMode); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, d.output.wrapError(err)
+	}
+	d.storedBytes = 0
+	d.totalBytes = summarizeArchive(files).FileBytes
+	failures, err := d.retryFiles(ctx, files)
+	if err != nil {
+		return nil, err
+	}
+	if index := slices.IndexFunc(failures, d.mayBeMerged); index >= 0 {
+		d.catalogCount++
+		err = fmt.Errorf("%w, so repeat the command: %w", errOutdatedCatalog, failures[index].err)
+	} else if len(failures) > 0 && d.salvage == nil {
+		err = describeLostFile(failures[0])
+	}
+	for _, failure := range failures {
+		d.wasMissing[failure.Name] = true
+		lost = append(lost, failure.Name)
+	}
+	return lost, err
+}
+
+func (d *archiveDownload) mayBeMerged(failure fileFailure) bool {
+	return failure.refusalCount > 0 && !d.wasMissing[failure.Name]
+}
+
+func describeLostFile(failure fileFailure) error {
+	if failure.refusalCount < failure.nodeCount {
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("download archive file %s of shard %d: %w", failure.Name, failure.shard, failure.err))
+	}
+	return fmt.Errorf("no replica of shard %d has a good copy of archive file %s; see `wqkv status`. "+
+		"With --salvage, the backup omits such files and treats their idempotency keys as forgotten: %w", failure.shard, failure.Name, failure.err)
+}
+
+// retryFiles returns the files that further passes are unlikely to obtain.
+func (d *archiveDownload) retryFiles(ctx context.Context, files []archiveFile) ([]fileFailure, error) {
+	progressAt := time.Now()
+	for passIndex := 0; ; passIndex++ {
+		failures, err := d.runPass(ctx, files, passIndex)
+		if err != nil || len(failures) == 0 {
+			return nil, err
+		}
+		if len(failures) < len(files) {
+			progressAt = time.Now()
+		}
+		timeout := d.RetryTimeout
+		if slices.ContainsFunc(failures, d.mayBeMerged) {
+			timeout = min(timeout, keeperTimeout)
+		}
+		hasSilentNode := slices.ContainsFunc(failures, func(failure fileFailure) bool { return failure.refusalCount < failure.nodeCount })
+		if !hasSilentNode || time.Since(progressAt) > timeout {
+			return failures, nil
+		}
+		files = nil
+		for _, failure := range failures {
+			files = append(files, failure.archiveFile)
+		}
+		d.NoteRetry(progressAt, describeLostFile(failures[0]))
+		timeutil.Sleep(ctx, bulk.ComputeBackoff(passIndex)) // runPass checks ctx
+	}
+}
+
+// runPass asks each node at most once for each of files.
+func (d *archiveDownload) runPass(ctx context.Context, files []archiveFile, passIndex int) (failures []fileFailure, err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(shardParallelism)
+	for index, file := range files {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			var failure *fileFailure
+			if !d.reuseFile(file) {
+				var err error
+				if failure, err = d.downloadFile(ctx, file, index, computeIdleTimeout(passIndex)); err != nil {
+					return err
+				}
+			}
+			d.mutex.Lock()
+			defer d.mutex.Unlock()
+			if failure != nil {
+				failures = append(failures, *failure)
+				return nil
+			}
+			d.isStored[file.Name] = true
+			d.storedBytes += file.GetFileBytes()
+			d.progress("copying the archive", float64(d.storedBytes)/float64(d.totalBytes))
+			return nil
+		})
+	}
+	err = group.Wait()
+	return failures, err
+}
+
+// reuseFile reports whether this run, an interrupted one or the base has provided file.
+func (d *archiveDownload) reuseFile(file archiveFile) bool {
+	d.mutex.Lock()
+	isStored := d.isStored[file.Name]
+	d.mutex.Unlock()
+	if isStored {
+		return true
+	}
+	staged := d.output.getStagedArchive()
+	isReused := staged.commitFile(file.Descriptor) == nil
+	isBaseBad := false
+	if !isReused && d.Base != nil {
+		err := staged.adoptFile(d.Base.files, file.Descriptor)
+		isReused = err == nil
+		isBaseBad = err != nil && !errors.Is(err, fs.ErrNotExist)
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if isReused {
+		d.traffic.ReusedBytes += file.GetFileBytes()
+	} else if isBaseBad {
+		d.traffic.BadBaseFileCount++
+	}
+	return isReused
+}
+
+// downloadFile returns a failure if no node delivers file, and an error if no retry can. rotation spreads files over the nodes.
+func (d *archiveDownload) downloadFile(ctx context.Context, file archiveFile, rotation int, idleTimeout time.Duration) (*fileFailure, error) {
+	nodes := d.listHolders(file.shard, rotation)
+	failure := &fileFailure{archiveFile: file, nodeCount: max(len(nodes), 1), err: errors.New("the cluster map has no member of the shard")}
+	for index, node := range nodes {
+		err := d.output.getStagedArchive().createFile(file.Descriptor, func(output io.Writer) error {
+			return d.streamFile(ctx, node, file, idleTimeout, output)
+		})
+		if err == nil {
+			d.mutex.Lock()
+			defer d.mutex.Unlock()
+			d.traffic.DownloadedBytes += file.GetFileBytes()
+			return nil, nil
+		}
+		_, isDamaged := errors.AsType[*archive.DamageError](err)
+		isRefusal := isDamaged || connect.CodeOf(err) == connect.CodeNotFound
+		if ctx.Err() != nil || isPermanent(err) {
+			return nil, cmp.Or(context.Cause(ctx), d.output.wrapError(err))
+		}
+		if !isRefusal || failure.refusalCount == index {
+			failure.err = fmt.Errorf("node %s: %w", node.Name, err)
+		}
+		if isRefusal {
+			failure.refusalCount++
+		} else {
+			d.failedNodes.Store(node.ID, true)
+		}
+	}
+	return failure, nil
+}
+
+// listHolders returns the nodes that may have files of shard, with those that have failed before at the end.
+// A salvage asks only the nodes that have reported a replica, since it waits for no other.
+func (s *Source) listHolders(shard quorum.ShardID, rotation int) []*placement.Node {
+	var nodes []*placement.Node
+	if s.salvage != nil {
+		nodes = s.salvage.holders[shard]
+	} else {
+		clusterMap := s.getMap()
+		for _, member := range clusterMap.Shards[shard].Members {
+			if node := clusterMap.FindNode(member); node != nil {
+				nodes = append(nodes, node)
+			}
+		}
+	}
+	var healthy, failed []*placement.Node
+	for index := range nodes {
+		node := nodes[(index+rotation)%len(nodes)]
+		if _, ok := s.failedNodes.Load(node.ID); ok {
+			failed = append(failed, node)
+		} else {
+			healthy = append(healthy, node)
+		}
+	}
+	return append(healthy, failed...)
+}
+
+func (s *Source) streamFile(ctx context.Context, node *placement.Node, file archiveFile, idleTimeout time.Duration, output io.Writer) error {
+	client := wqkvv1connect.NewSnapshotsClient(s.BuildClient(identity.NewTarget(s.getMap(), node)))
+	request := connect.NewRequest(&wqkvv1.ReadArchiveFileRequest{Shard: uint32(file.shard), Name: file.Name[:]})
+	remainingBytes := file.GetFileBytes()
+	return receiveStream(ctx, idleTimeout, func(ctx context.Context) (*connect.ServerStreamForClient[wqkvv1.ArchiveFilePart], error) {
+		return client.ReadArchiveFile(ctx, request)
+	}, func(part *wqkvv1.ArchiveFilePart) error {
+		remainingBytes -= int64(len(part.Content))
+		if remainingBytes < 0 {
+			return &archive.DamageError{Name: file.Name, Cause: fmt.Errorf("it exceeds %d bytes", file.GetFileBytes())}
+		}
+		_, err := output.Write(part.Content)
+		return err
+	})
+}
