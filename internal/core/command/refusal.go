@@ -43,6 +43,9 @@ const (
 	RefusalDestinationUnavailable
 )
 
+// RefusalReadOnly answers a new write while the cluster's setting read_only is true.
+const RefusalReadOnly Refusal = 75
+
 // RefusalStaleCheck answers an entry whose Check omits a file. The leader checks the write again.
 const RefusalStaleCheck Refusal = 78
 
@@ -50,6 +53,7 @@ var refusalNames = []string{
 	"none", "queue_full", "overload", "disk_behind", "replica_behind", "resource_limit", "no_quorum", "leader_changed",
 	"recovery_blocked", "not_initialized", "restoring", "upgrade_incomplete", "clock_skew", "transit_limit",
 	"client_limit", "timeout", "transfer_pending", "destination_unavailable",
+	RefusalReadOnly:   "read_only",
 	RefusalStaleCheck: "stale_check",
 }
 

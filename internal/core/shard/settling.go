@@ -26,6 +26,7 @@ func (s *Shard) buildLimitRefusal() command.Result {
 // It runs at each attempt to route the command.
 func (s *Shard) refuseNewWrite(admitted request, body []byte) bool {
 	switch {
+	case s.isRefusedBySettings(body):
 	case !s.hasRoom() && s.needsRoom(body):
 		s.env.result = s.buildLimitRefusal()
 	case command.PeekKind(body) == command.Transfer && s.findStalledDestination(body) != 0:

@@ -48,6 +48,7 @@ type Env struct {
 	// DataShardCount is 0 until the node has a map. Secret is for the shards that have none when this process leads them.
 	DataShardCount int
 	Secret         secret.Secret
+	WriteSettings  WriteSettings
 	// PendingRequests and PendingBytes measure the requests that are submitted and not answered.
 	PendingRequests, PendingBytes int
 	// CreditsInFlight counts the calls of Host.SendCredit without a result. The driver decrements it.

@@ -135,10 +135,11 @@ func (p *partition) recordFailure(op *operation, answered *attempt, result *comm
 		}
 	case command.StatusUnknown:
 	case command.StatusUnavailable:
-		// A restore or a stopped destination outlasts a call. Retries would only hold a permit, and risk being in flight
+		// A restore, read_only or a stopped destination outlasts a call. Retries would only hold a permit, and risk being in flight
 		// at the deadline, which makes a write unknown. One covers a destination whose return the source has yet to log.
 		isDestinationStopped := result.Refusal == command.RefusalDestinationUnavailable && !op.isUncertain
-		if result.Refusal == command.RefusalRestoring || isDestinationStopped && previousRefusal == result.Refusal {
+		isClosed := result.Refusal == command.RefusalRestoring || result.Refusal == command.RefusalReadOnly
+		if isClosed || isDestinationStopped && previousRefusal == result.Refusal {
 			op.finalStatus, op.hasFinalStatus = status, true
 		} else if isDestinationStopped {
 			op.refusalCount, base = max(op.refusalCount, immediateRetryCount), limit

@@ -77,14 +77,14 @@ func addIdentityFlags(command *cobra.Command, requestIDUsage, idempotencyKeyUsag
 	command.Flags().StringVar(&flags.requestID, "request-id", "", requestIDUsage)
 	command.Flags().StringVar(&flags.idempotencyKey, "idempotency-key", "", idempotencyKeyUsage)
 	command.Flags().TimeVar(&flags.firstSentAt, "first-sent-at", time.Time{}, []string{time.RFC3339},
-		"with --idempotency-key: the RFC 3339 `time` at which that key was first sent")
+		"with --idempotency-key: the RFC 3339 `time` at which that key was first sent; required if the cluster can forget keys")
 	command.MarkFlagsMutuallyExclusive("request-id", "idempotency-key")
 	return flags
 }
 
 func addWriteFlags(command *cobra.Command) *writeFlags {
 	return addIdentityFlags(command, "`UUID` of the write; a repeat returns the first outcome (default: a new one)",
-		"any `text` of up to 255 bytes in place of --request-id; after idempotency_retention a repeat applies again, unless it has --first-sent-at")
+		"`text` of up to 255 bytes that names this one write, in place of --request-id; any later repeat returns the first outcome")
 }
 
 // addHoldIdentityFlags requires the identity of a hold.

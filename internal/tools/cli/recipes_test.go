@@ -23,8 +23,10 @@ func TestReconciliationRecipeCancelsAfterKeysWereForgotten(t *testing.T) {
 	cluster := clustertest.Start(t, devcluster.Config{BinaryPath: os.Args[0], NodeCount: 5, Settings: settings})
 	t.Setenv("WQKV_ENDPOINTS", strings.Join(cluster.ListEndpoints(), ","))
 	t.Setenv("WQKV_TIMEOUT", "1m")
-	runCommand(t, exitSuccess, "put", "account/1", "0", "--idempotency-key=open")
-	resolveOpening := []string{"resolve", "put", "account/1", "0", "--idempotency-key=open"}
+	// The clock is ahead, so that a stall longer than the retention does not expire the write before its first send.
+	opening := []string{"put", "account/1", "0", "--idempotency-key=signup/1", "--first-sent-at", time.Now().Add(3 * time.Second).Format(time.RFC3339)}
+	runCommand(t, exitSuccess, opening...)
+	resolveOpening := append([]string{"resolve"}, opening...)
 	for deadline := time.Now().Add(2 * time.Minute); Run(t.Context(), resolveOpening, nil, io.Discard, io.Discard) != exitFailedPrecondition; time.Sleep(pollInterval) {
 		if time.Now().After(deadline) {
 			t.Fatal("the idempotency key was not forgotten")

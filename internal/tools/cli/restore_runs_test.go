@@ -38,7 +38,7 @@ func TestRestoreRuns(t *testing.T) {
 
 	t.Run("shorter retention", func(t *testing.T) {
 		startClosedCluster(t, &wqkvv1.ClusterSettings{IdempotencyRetention: durationpb.New(time.Hour)})
-		requireSubstring(t, runCommand(t, exitFailure, "restore", directory).stderr, ", and this one has 1h0m0s")
+		requireSubstring(t, runCommand(t, exitFailure, "restore", directory).stderr, "retention of unlimited, and this one has 1h0m0s")
 		runCommand(t, exitSuccess, "restore", directory, "--accept-shorter-retention")
 		requireSubstring(t, runCommand(t, exitSuccess, "restore", directory).stdout, "already_restored")
 	})
