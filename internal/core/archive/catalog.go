@@ -58,6 +58,19 @@ type Merge struct {
 	Horizon Time
 }
 
+// SumInputs returns the summary of the new file, or false if that has only a part of the inputs' records.
+func (m *Merge) SumInputs() (sum Summary, ok bool) {
+	for _, input := range m.Inputs {
+		if !m.Hashes.Contains(input.Hashes.First) || !m.Hashes.Contains(input.Hashes.Last) {
+			return Summary{}, false
+		}
+		sum.RecordCount += input.RecordCount
+		sum.Sum += input.Sum
+		sum.MaxTime = max(sum.MaxTime, input.MaxTime)
+	}
+	return sum, m.Horizon == 0
+}
+
 // PrepareMerge reports false if extent is not a step that AddMerged would accept now.
 func (c *Catalog) PrepareMerge(extent Extent) (merge Merge, ok bool) {
 	start, end, ok := c.findMergeRuns(extent)

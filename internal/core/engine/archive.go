@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/filesync"
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -22,4 +23,50 @@ func (e *Engine) markShardDirty(id quorum.ShardID) {
 	if target != nil {
 		e.markDirty(target)
 	}
+}
+
+// ListArchiveFiles returns the files of a replica's catalog that the node believes it has.
+func (e *Engine) ListArchiveFiles(id quorum.ShardID) []*archive.Descriptor {
+	hosted := e.findShard(id)
+	if hosted == nil {
+		return nil
+	}
+	return hosted.GetFiles().ListIntactFiles()
+}
+
+// NoteDamagedArchiveFile makes the node verify a file, and fetch it again if it is damaged or missing.
+// It ignores a file that the node has deleted.
+func (e *Engine) NoteDamagedArchiveFile(key archive.Key) {
+	hosted := e.findShard(key.Shard)
+	if hosted != nil {
+		hosted.GetFiles().NoteDamage(key.Name)
+		e.markDirty(hosted)
+	}
+}
+
+// archiveHost implements filesync.Host without adding its methods to the Engine's API.
+type archiveHost Engine
+
+func (h *archiveHost) StartArchiveJob(job *filesync.Job) { h.host.StartArchiveJob(job) }
+
+func (h *archiveHost) FetchArchiveFile(fetch *filesync.Fetch) { h.host.FetchArchiveFile(fetch) }
+
+func (h *archiveHost) GetBootID(node quorum.NodeID) uint64 {
+	if node == h.self {
+		return h.bootID
+	}
+	known := (*Engine)(h).findPeer(node)
+	if known == nil {
+		return 0
+	}
+	return known.bootID
+}
+
+func (h *archiveHost) WakeShard(id quorum.ShardID) *filesync.Shard {
+	hosted := (*Engine)(h).findOrCreateShard(id)
+	if hosted == nil {
+		return nil
+	}
+	(*Engine)(h).activateShard(hosted)
+	return hosted.GetFiles()
 }

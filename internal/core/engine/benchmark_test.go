@@ -10,6 +10,7 @@ import (
 
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/engine"
+	"bunting.example/wqkv/internal/core/filesync"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/shard"
@@ -52,10 +53,11 @@ func (n *benchmarkNode) Respond(_ engine.Ticket, result *command.Result) {
 	}
 }
 
-func (n *benchmarkNode) WriteBatch(uint64, []byte) { n.isFlushing = true }
-func (n *benchmarkNode) TruncateLog(uint64)        {}
-func (n *benchmarkNode) MarkDiskUnverified()       {}
-func (n *benchmarkNode) MarkDiskVerified()         {}
+func (n *benchmarkNode) WriteBatch(uint64, []byte)     { n.isFlushing = true }
+func (n *benchmarkNode) TruncateLog(uint64)            {}
+func (n *benchmarkNode) MarkDiskUnverified()           {}
+func (n *benchmarkNode) MarkDiskVerified()             {}
+func (n *benchmarkNode) StartArchiveJob(*filesync.Job) {}
 func (n *benchmarkNode) StartApplyJob(job *shard.ApplyJob) {
 	n.cluster.jobs = append(n.cluster.jobs, job)
 }

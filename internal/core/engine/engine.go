@@ -72,6 +72,7 @@ func New(config Config, host Host, restored *Restored, now Time) *Engine {
 		Hedging:                e.options.Hedging,
 		LastRPCID:              random.Uint64() >> 1,
 	}
+	e.env.Files.Init(&e.env.Env, (*archiveHost)(e), e.options.Archive)
 	healthConfig := health.DefaultConfig()
 	healthConfig.BootID = config.BootID
 	e.heartbeatInterval = healthConfig.HeartbeatInterval
@@ -185,6 +186,7 @@ func (e *Engine) tick() {
 		e.updatePeerSet()
 	}
 	e.env.CreditResendBudget = e.options.MaxIterationWeight
+	e.env.Files.Tick()
 	e.tickShards()
 	if isDue(&e.planAt, now, planInterval) {
 		e.planShards()

@@ -93,6 +93,7 @@ func (e *Engine) planShard(hosted *hostedShard) time.Duration {
 	view := &e.scratch.view
 	view.ID, view.Policy, view.PreviousLeader, view.DataBytes = hosted.GetShard(), hosted.GetPolicy(), hosted.followedLeader, hosted.EstimateDataBytes()
 	view.Table, view.Manual, view.TableAge = hosted.GetTable()
+	view.Files = hosted.GetFiles()
 	view.Ready, view.CatchUpDuration = view.Ready[:0], hosted.MeasureCatchUpDuration()
 	for _, member := range view.Table.Members {
 		view.Ready = append(view.Ready, hosted.IsReady(member.Node))

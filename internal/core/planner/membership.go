@@ -159,6 +159,9 @@ func (s *shardPlan) planLeave() Action {
 			if leaver.id != s.self {
 				table = s.removeOtherSubstitutes(remaining, table)
 			}
+			if s.mustAwaitFiles(table) {
+				return Action{}
+			}
 			return s.planRemoval(leaver, table)
 		}
 	}

@@ -45,6 +45,8 @@ type ShardView struct {
 	DataBytes int64
 	// Ready is parallel to Table.Members: caught up, has acknowledged Table, and not recovering.
 	Ready []bool
+	// Files may be nil if the shard has no archive files.
+	Files FileCopies
 }
 
 // ActionKind is the type of an Action.

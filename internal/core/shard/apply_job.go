@@ -135,6 +135,7 @@ func (s *Shard) BeginApplyJob() *ApplyJob {
 		s.expireSavepoints()
 	}
 	s.observeClock()
+	s.observeFiles()
 	count := s.countApplicable()
 	if count < minJobEntries || s.mustApply() {
 		s.applyEntries()

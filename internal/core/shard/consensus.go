@@ -6,6 +6,7 @@ package shard
 import (
 	"time"
 
+	"bunting.example/wqkv/internal/core/filesync"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
 	"bunting.example/wqkv/internal/core/shardpolicy"
@@ -14,12 +15,19 @@ import (
 // Inputs.
 
 func (s *Shard) Receive(from quorum.NodeID, message *replica.Message) {
-	s.replica.Receive(from, message)
+	if filesync.IsMessage(message.Kind) {
+		s.files.Receive(from, message)
+	} else {
+		s.replica.Receive(from, message)
+	}
+}
+func (s *Shard) NotePeerRestart(node quorum.NodeID) {
+	s.replica.NotePeerRestart(node)
+	s.files.NotePeerRestart(node)
 }
 func (s *Shard) FastTick()                              { s.replica.FastTick() }
 func (s *Shard) NoteFlush()                             { s.replica.NoteFlush() }
 func (s *Shard) NoteDiskFailure()                       { s.replica.NoteDiskFailure() }
-func (s *Shard) NotePeerRestart(node quorum.NodeID)     { s.replica.NotePeerRestart(node) }
 func (s *Shard) RepeatRemoval(node quorum.NodeID)       { s.replica.RepeatRemoval(node) }
 func (s *Shard) NoteConnectionReset(node quorum.NodeID) { s.replica.NoteConnectionReset(node) }
 func (s *Shard) NoteStateCopyEnd(to quorum.NodeID, delivered bool) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/filesync"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
@@ -44,7 +45,8 @@ type Host interface {
 // Env is the state that all shards of a node share.
 type Env struct {
 	replica.Env
-	Host Host
+	Host  Host
+	Files filesync.Node
 	// DataShardCount is 0 until the node has a map. Secret is for the shards that have none when this process leads them.
 	DataShardCount int
 	Secret         secret.Secret
@@ -82,6 +84,7 @@ type Shard struct {
 	deliveries deliveries
 	clock      shardClock
 	turnQueues []turnQueue
+	files      filesync.Shard
 	// pendingRequests and pendingBytes are this shard's part of the totals in Env.
 	pendingRequests, pendingBytes int
 	// cancellationsAtLimit counts those that this leader has proposed since it last had capacity for a write.
@@ -99,6 +102,7 @@ func newShard(env *Env) *Shard { return &Shard{env: env, machine: stateMachine{s
 func New(env *Env, id quorum.ShardID) *Shard {
 	s := newShard(env)
 	s.replica = replica.New(&env.Env, (*application)(s), id)
+	s.attachFiles()
 	return s
 }
 
@@ -106,6 +110,7 @@ func New(env *Env, id quorum.ShardID) *Shard {
 func Create(env *Env, id quorum.ShardID, table quorum.Table) *Shard {
 	s := newShard(env)
 	s.replica = replica.Create(&env.Env, (*application)(s), id, table)
+	s.attachFiles()
 	s.checkpoint.index = s.GetAppliedIndex()
 	return s
 }
@@ -127,6 +132,7 @@ func Restore(image *replica.Image, id quorum.ShardID, checkpoint *Checkpoint) *S
 func (s *Shard) Attach(env *Env) {
 	s.env = env
 	s.replica.Attach(&env.Env)
+	s.attachFiles()
 }
 
 // IsAvailable reports that the shard has loaded data and has not stopped, so that it accepts requests.
@@ -139,6 +145,10 @@ func (s *Shard) Flush() {
 		s.applyEntries()
 	}
 	s.proposeVersion()
+	if s.files.IsDue() {
+		s.observeFiles()
+		s.files.Advance()
+	}
 	s.routeQueuedWrites()
 	s.replica.Flush()
 	s.advanceTurns()
@@ -159,6 +169,7 @@ func (s *Shard) Tick() {
 	s.expireWrites()
 	s.expireReads()
 	s.tickPayments()
+	s.files.Tick()
 }
 
 // Status is a copy of a shard's state.
@@ -169,13 +180,14 @@ type Status struct {
 	StalledTransferCount int
 	// ExpiryLag is the time for which the oldest hold or idempotency key has been due to expire.
 	ExpiryLag time.Duration
+	Archive   filesync.Status
 }
 
 // GetStatus returns the state of the shard.
 func (s *Shard) GetStatus() Status {
 	stats := s.machine.getStore().Stats()
 	stats.IsRestoring = s.isClosed()
-	return Status{s.replica.GetStatus(), stats, s.deliveries.stalledCount, s.getExpiryLag()}
+	return Status{s.replica.GetStatus(), stats, s.deliveries.stalledCount, s.getExpiryLag(), s.files.GetStatus()}
 }
 
 // Inspection is the part of a shard's state that the simulator checks after every iteration.

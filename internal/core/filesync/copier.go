@@ -1,0 +1,244 @@
+package filesync
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/replica"
+)
+
+const (
+	// These bound a node's fetches of whole files. One source that has stalled cannot take all.
+	maxFetches          = 32
+	maxFetchesPerSource = 8
+	maxOldFetches       = 2
+	// copyBurst is the time for which an unused part of Options.CopyBytesPerSecond is kept. It exceeds a tick.
+	copyBurst = 50 * time.Millisecond
+
+	// After fetches have failed from every source, or on the local disk, a shard pauses for a time that doubles.
+	minFetchPause = 50 * time.Millisecond
+	maxFetchPause = 5 * time.Second
+	// unavailableRetryDelay separates the rounds of fetches for a file that no node has provided.
+	unavailableRetryDelay = 2 * time.Second
+)
+
+// fetchLimiter counts a node's fetches.
+type fetchLimiter struct {
+	// sources has one element for each fetch in flight.
+	sources  []quorum.NodeID
+	oldCount int
+	// oldFetchAt is when the rate allows the next fetch of an old file.
+	oldFetchAt time.Duration
+}
+
+func (l *fetchLimiter) hasCapacity(source quorum.NodeID) bool {
+	count := 0
+	for _, busy := range l.sources {
+		if busy == source {
+			count++
+		}
+	}
+	return count < maxFetchesPerSource && len(l.sources) < maxFetches
+}
+
+// copier is a replica's state for fetching files.
+type copier struct {
+	// failedSources have failed a fetch for a reason other than their copy, since the last pause.
+	failedSources []quorum.NodeID
+	pause         time.Duration
+	pauseEndAt    time.Duration
+	// fetchCount spreads the fetches over the holders.
+	fetchCount int
+}
+
+// startFetches serves the tasks first, because an AddFile waits for them.
+func (s *Shard) startFetches() {
+	for lane, current := range s.assignments {
+		isOffered := isKnown(&s.offer.tasks[lane].file)
+		if isOffered && current.file.presence != intact && !current.file.isListed {
+			s.hasWork = true
+			s.fetchFile(current.file, s.offer.tasks[lane].builder)
+		}
+	}
+	// Without an offer the catalog may be from long ago, and list files that every node has deleted.
+	if s.offer.sequence == 0 || s.inventory.countMissing() == 0 {
+		return
+	}
+	s.fetchQueue(newQueue)
+	if s.isIntended(s.getSelf()) || s.offer.needsAllFiles {
+		s.fetchQueue(oldQueue)
+	}
+	s.fetchQueue(unavailableQueue)
+}
+
+func (s *Shard) fetchQueue(queue queueID) {
+	for missing := range s.inventory.iterate(queue) {
+		if !s.fetchFile(missing, 0) {
+			s.hasWork = s.hasWork || queue != unavailableQueue
+			return
+		}
+	}
+}
+
+// fetchFile starts the next attempt for missing, and reports whether the caller should go on to the next file.
+// builder is 0 for a listed file.
+func (s *Shard) fetchFile(missing *file, builder quorum.NodeID) bool {
+	n := s.node
+	now := s.getNow()
+	isOld := missing.queue == oldQueue || missing.queue == unavailableQueue
+	switch {
+	case missing.isBusy:
+		return true
+	case now < s.pauseEndAt || now < missing.retryAt:
+		return false
+	case missing.presence == damaged && !slices.Contains(missing.lackingNodes, s.getSelf()):
+		return s.verifyFile(missing)
+	case isOld && (n.fetches.oldCount >= maxOldFetches || now < n.fetches.oldFetchAt):
+		return false
+	case missing.queue == oldQueue && s.getHealth(s.getSelf()).Limited:
+		return false // the rest of the disk is for new files, and for the log
+	}
+	source, isAnyLeft := s.chooseSource(missing, builder)
+	switch {
+	case !isAnyLeft:
+		s.endRound(missing)
+		return true
+	case source == 0:
+		s.pauseFetches()
+		return false
+	case !n.fetches.hasCapacity(source):
+		s.fetchCount++
+		return false
+	}
+	s.startFetch(missing, source, isOld)
+	return true
+}
+
+// chooseSource returns 0 if every node that may have the file has failed lately, and false if there is none.
+func (s *Shard) chooseSource(missing *file, builder quorum.NodeID) (best quorum.NodeID, isAnyLeft bool) {
+	const (
+		notBuilder = 1 << iota
+		notMember
+		slow
+		notHolder
+	)
+	holders := s.offer.holders
+	start := s.fetchCount % max(len(holders), 1)
+	members := s.replica.ListMembers()
+	bestPenalty := 0
+	for _, node := range slices.Concat(holders[start:], holders[:start], members, s.replica.ListIntendedMembers()) {
+		health := s.getHealth(node)
+		if node == s.getSelf() || health.Down || slices.Contains(missing.lackingNodes, node) {
+			continue
+		}
+		isAnyLeft = true
+		isLikelyHolder := node == builder || builder == 0 && slices.Contains(holders, node)
+		penalty := selectIf(node != builder, notBuilder) | selectIf(!slices.Contains(members, node), notMember) |
+			selectIf(health.Suspect, slow) | selectIf(!isLikelyHolder, notHolder)
+		if !slices.Contains(s.failedSources, node) && (best == 0 || penalty < bestPenalty) {
+			best = node
+			bestPenalty = penalty
+		}
+	}
+	return best, isAnyLeft
+}
+
+func selectIf(condition bool, value int) int {
+	if condition {
+		return value
+	}
+	return 0
+}
+
+// endRound follows the failure of the last reachable node to provide a file.
+func (s *Shard) endRound(missing *file) {
+	missing.lackingNodes = nil
+	if !missing.isListed {
+		missing.retryAt = s.getNow() + minFetchPause
+		return
+	}
+	missing.retryAt = s.getNow() + unavailableRetryDelay
+	missing.isUnavailable = true
+	s.inventory.requeue(missing)
+	// The queue stays in the order of retryAt.
+	s.inventory.queues[unavailableQueue].MoveToBack(missing.element)
+}
+
+func (s *Shard) pauseFetches() {
+	s.failedSources = nil
+	s.pause = min(max(2*s.pause, minFetchPause), maxFetchPause)
+	s.pauseEndAt = s.getNow() + s.pause
+}
+
+func (s *Shard) startFetch(missing *file, source quorum.NodeID, isOld bool) {
+	limiter := &s.node.fetches
+	limiter.sources = append(limiter.sources, source)
+	if isOld {
+		limiter.oldCount++
+	}
+	missing.isBusy = true
+	s.fetchCount++
+	copyTime := time.Duration(float64(missing.descriptor.GetFileBytes()) / float64(s.node.options.CopyBytesPerSecond) * float64(time.Second))
+	if isOld {
+		limiter.oldFetchAt = max(limiter.oldFetchAt, s.getNow()-copyBurst) + copyTime
+	}
+	s.node.host.FetchArchiveFile(&Fetch{From: source, Shard: s.replica.GetShard(), File: missing.descriptor, Finish: func(err error) {
+		index := slices.Index(limiter.sources, source)
+		limiter.sources = slices.Delete(limiter.sources, index, index+1)
+		if isOld {
+			limiter.oldCount--
+		}
+		s.hasInput = true
+		s.noteFetchResult(missing, source, err)
+		s.finishCopy(missing, err)
+	}})
+}
+
+func (s *Shard) noteFetchResult(missing *file, source quorum.NodeID, err error) {
+	_, isDamage := errors.AsType[*archive.DamageError](err)
+	switch {
+	case err == nil:
+		s.pause = 0
+	case !isDamage:
+		s.failedSources = append(s.failedSources, source)
+	default:
+		missing.lackingNodes = append(missing.lackingNodes, source)
+		// A holder may still be fetching a new file itself.
+		if missing.isListed && (missing.addedAt == 0 || s.getNow()-missing.addedAt > newFileDelay) {
+			s.send(source, replica.Message{Kind: DamageNotice, Payload: missing.name[:]})
+		}
+	}
+}
+
+// finishCopy ends a job or a fetch that, without err, has left an intact copy.
+func (s *Shard) finishCopy(copied *file, err error) {
+	copied.isBusy = false
+	if err == nil {
+		s.inventory.setPresence(copied, intact)
+	} else {
+		s.inventory.requeue(copied)
+	}
+}
+
+// verifyFile clears a false alarm without a fetch. That matters most if it was raised on every replica.
+func (s *Shard) verifyFile(suspect *file) (isStarted bool) {
+	if s.node.isVerifying {
+		return false
+	}
+	s.node.isVerifying = true
+	suspect.isBusy = true
+	key := s.getKey(suspect.name)
+	descriptor := suspect.descriptor
+	var err error
+	s.startJob(JobVerify, func(disk archive.Disk) {
+		err = archive.File{Descriptor: descriptor, Data: disk.GetData(key)}.VerifyName()
+	}, func() {
+		s.node.isVerifying = false
+		suspect.lackingNodes = append(suspect.lackingNodes, s.getSelf())
+		s.finishCopy(suspect, err)
+	})
+	return true
+}

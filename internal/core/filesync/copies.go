@@ -1,0 +1,132 @@
+package filesync
+
+// A write quorum had each file when it was added, but votes and replicas move afterwards, and a change of the table
+// copies only the log. Three rules keep the files as safe as a committed entry:
+//   - Every intended member fetches every file. A substitute does too unless the member that it replaces keeps its own.
+//   - A responsive member leaves only if a write quorum of the new table has the files.
+//   - A former member deletes its files only once the members have them.
+
+import (
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/replica"
+)
+
+const (
+	// formerMemberTimeout is how long a node counts as having files after its last ReleaseRequest.
+	formerMemberTimeout = 5 * time.Second
+	// shortageDelay keeps a substitute from fetching old files before the member that it replaces has been heard.
+	shortageDelay = 5 * time.Second
+)
+
+// formerMember is a node that has files and no replica.
+type formerMember struct {
+	node      quorum.NodeID
+	releaseID uint64
+	heardAt   time.Duration
+	// sequence and index are those of the first offer after the request. Its echoes show that this node still leads.
+	sequence, index uint64
+}
+
+func (c *coordinator) receiveReleaseRequest(from quorum.NodeID, releaseID uint64) {
+	index := slices.IndexFunc(c.formerMembers, func(known formerMember) bool { return known.node == from })
+	if index < 0 {
+		index = len(c.formerMembers)
+		c.formerMembers = append(c.formerMembers, formerMember{})
+	}
+	requester := &c.formerMembers[index]
+	if requester.releaseID != releaseID {
+		*requester = formerMember{node: from, releaseID: releaseID}
+	}
+	requester.heardAt = c.shard.getNow()
+}
+
+func (c *coordinator) advanceReleases() {
+	s := c.shard
+	c.formerMembers = slices.DeleteFunc(c.formerMembers, func(former formerMember) bool {
+		return s.getNow()-former.heardAt > formerMemberTimeout || c.findMember(former.node) != nil
+	})
+	for index := range c.formerMembers {
+		former := &c.formerMembers[index]
+		if former.sequence == 0 {
+			former.sequence = c.offer.sequence + 1
+			former.index = s.state.AppliedIndex
+			c.hasNews = true
+		}
+	}
+	c.formerMembers = slices.DeleteFunc(c.formerMembers, func(former formerMember) bool {
+		isReleased := !s.isIntended(former.node) && !s.replica.IsChanging() && c.areCopiesRestored(func(member *memberState) bool {
+			return member.report.offerSequence >= former.sequence && member.report.completeIndex >= former.index
+		})
+		if isReleased {
+			s.send(former.node, replica.Message{Kind: ReleaseReply, RPCID: former.releaseID})
+		}
+		return isReleased
+	})
+}
+
+// areCopiesRestored reports that a write quorum has all files, and so has each other member that is fetching them and can.
+func (c *coordinator) areCopiesRestored(hasAllFiles func(*memberState) bool) bool {
+	for index := range c.members {
+		member := &c.members[index]
+		health := c.shard.getHealth(member.node)
+		needsAllFiles := c.shard.isIntended(member.node) || c.shortageAt != 0
+		if needsAllFiles && !health.Down && !health.Limited && !hasAllFiles(member) {
+			return false
+		}
+	}
+	return c.isWriteQuorum(hasAllFiles)
+}
+
+// updateShortage reports whether the substitutes must fetch the old files.
+func (c *coordinator) updateShortage() bool {
+	s := c.shard
+	switch {
+	case !c.isShortOfCopies():
+		c.shortageAt = 0
+	case c.shortageAt == 0:
+		c.shortageAt = s.getNow()
+	}
+	return c.shortageAt != 0 && s.getNow()-c.shortageAt >= shortageDelay
+}
+
+func (c *coordinator) isShortOfCopies() bool {
+	s := c.shard
+	if !slices.ContainsFunc(c.members, func(member memberState) bool { return !s.isIntended(member.node) }) {
+		return false
+	}
+	for _, node := range s.replica.ListIntendedMembers() {
+		keepsFiles := slices.ContainsFunc(c.formerMembers, func(former formerMember) bool { return former.node == node })
+		if !keepsFiles && c.findMember(node) == nil {
+			return true
+		}
+	}
+	return !c.isWriteQuorum(c.hasAvailableFiles)
+}
+
+func (c *coordinator) hasAvailableFiles(member *memberState) bool {
+	return member.report.coverage >= coversAvailable && !c.shard.getHealth(member.node).Down
+}
+
+func (c *coordinator) appendHolders(holders []quorum.NodeID) []quorum.NodeID {
+	for index := range c.members {
+		if c.members[index].report.coverage >= coversAvailable {
+			holders = append(holders, c.members[index].node)
+		}
+	}
+	for _, former := range c.formerMembers {
+		holders = append(holders, former.node)
+	}
+	return holders
+}
+
+// HasQuorumOfCopies reports, on the leader, that a write quorum of table has every file that any reachable node has.
+func (s *Shard) HasQuorumOfCopies(table quorum.Table) bool {
+	if s.inventory.listedCount == 0 {
+		return true
+	}
+	voters := quorum.NewVoters(table)
+	return s.coordinator != nil && s.coordinator.reachesThreshold(&voters, s.coordinator.hasAvailableFiles)
+}

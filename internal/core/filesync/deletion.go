@@ -1,0 +1,107 @@
+package filesync
+
+import (
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/replica"
+)
+
+const (
+	// maxDeletedFiles bounds one job.
+	maxDeletedFiles  = 64
+	deleteRetryDelay = 5 * time.Second
+	// releaseInterval paces the requests of a node that has files and no replica.
+	releaseInterval = time.Second
+)
+
+func (s *Shard) isPinned(candidate *file) bool {
+	return candidate.descriptor != nil &&
+		slices.ContainsFunc(s.state.PinnedCatalogs, func(pinned archive.Catalog) bool { return pinned.HasFile(candidate.descriptor) })
+}
+
+// deleteFiles deletes superseded files and orphans: those of abandoned tasks, and those that were superseded while
+// the node was away. The disk does not tell an orphan from a file whose AddFile this replica has yet to apply.
+// An offer does: once its index is applied, no entry can rely on a copy that neither it nor the catalog names.
+func (s *Shard) deleteFiles() {
+	if s.inventory.count(unlistedQueue) == 0 || !s.hasState() && !s.isReleased {
+		return
+	}
+	// A recovering replica may have forgotten a later term, so its offer may be that of a deposed leader.
+	hasCurrentOffer := s.offer.sequence > 0 && !s.replica.IsRecovering()
+	isBlocked := s.node.isDeleting || s.getNow() < s.node.deleteAt
+	var doomed []*file
+	for unlisted := range s.inventory.iterate(unlistedQueue) {
+		if unlisted.deletableIndex == 0 && hasCurrentOffer {
+			unlisted.deletableIndex = s.offer.index
+		}
+		isObsolete := s.isReleased || unlisted.deletableIndex != 0 && unlisted.deletableIndex <= s.state.AppliedIndex
+		if isObsolete && !isBlocked && !unlisted.isBusy && !s.isPinned(unlisted) {
+			doomed = append(doomed, unlisted)
+		}
+		if len(doomed) == maxDeletedFiles {
+			break
+		}
+	}
+	s.hasWork = s.hasWork || s.node.isDeleting
+	if len(doomed) > 0 {
+		s.startDeletion(doomed)
+	}
+}
+
+func (s *Shard) startDeletion(doomed []*file) {
+	s.node.isDeleting = true
+	keys := make([]archive.Key, len(doomed))
+	for index, deleted := range doomed {
+		keys[index] = s.getKey(deleted.name)
+		deleted.isBusy = true
+		s.inventory.setPresence(deleted, absent)
+	}
+	errs := make([]error, len(keys))
+	run := func(disk archive.Disk) {
+		for index, key := range keys {
+			errs[index] = disk.DeleteFile(key)
+		}
+	}
+	s.startJob(JobDelete, run, func() {
+		s.node.isDeleting = false
+		for index, deleted := range doomed {
+			deleted.isBusy = false
+			if errs[index] != nil {
+				deleted.presence = damaged
+				s.node.deleteAt = s.getNow() + deleteRetryDelay
+			}
+			s.inventory.requeue(deleted)
+		}
+	})
+}
+
+// requestRelease runs on a node that has files and no replica. It may have the last copies, so it keeps them, and
+// serves them, until the leader releases it. A node that the map still assigns to the shard keeps them for its return.
+func (s *Shard) requestRelease() {
+	if s.replica.HasData() {
+		s.releaseID = 0
+		s.isReleased = false
+		return
+	}
+	if s.isReleased || s.inventory.count(unlistedQueue) == 0 || s.getNow() < s.requestAt {
+		return
+	}
+	s.requestAt = s.getNow() + releaseInterval
+	if s.releaseID == 0 {
+		s.releaseID = s.node.env.Rand.Uint64() | 1
+	}
+	receivers := slices.Concat(s.replica.ListIntendedMembers(), s.replica.ListMembers())
+	for index, node := range receivers {
+		if node != s.getSelf() && slices.Index(receivers, node) == index {
+			s.send(node, replica.Message{Kind: ReleaseRequest, RPCID: s.releaseID})
+		}
+	}
+}
+
+func (s *Shard) receiveReleaseReply(releaseID uint64) {
+	if releaseID != 0 && releaseID == s.releaseID && !s.replica.HasData() && !s.isIntended(s.getSelf()) {
+		s.isReleased = true
+	}
+}

@@ -1,0 +1,211 @@
+package filesync
+
+import (
+	"container/list"
+	"time"
+
+	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// presence is what a node believes of its copy of a file.
+type presence uint8
+
+const (
+	absent presence = iota
+	// damaged copies stay until a fetch replaces them, since most of their pages can still be read.
+	damaged
+	// intact copies are flushed, and no read of them has failed.
+	intact
+)
+
+// queueID names the work that a file waits for.
+type queueID uint8
+
+const (
+	noQueue queueID = iota
+	// The next three have the listed files that are not intact.
+	// newQueue is for those that every member fetches at once: recent additions, and damaged copies.
+	newQueue
+	oldQueue
+	// unavailableQueue is for those that every reachable node has failed to provide.
+	unavailableQueue
+	// unlistedQueue has the files on the disk that neither the catalog nor a task names.
+	unlistedQueue
+	queueCount
+)
+
+// file is a name that is listed, on the disk, in a task, or the subject of a job.
+type file struct {
+	name archive.Name
+	// descriptor is nil for a file on the disk that nothing has named since the process started.
+	descriptor *archive.Descriptor
+	presence   presence
+	isListed   bool
+	// taskCount counts the tasks of the latest offer that name the file.
+	taskCount int
+	// isBusy is true during a fetch, save, verification or deletion. Those of one file never overlap.
+	isBusy bool
+
+	// addedAt is when this replica applied the file's AddFile, or 0 if the file arrived with a whole state.
+	addedAt       time.Duration
+	isUnavailable bool
+	// lackingNodes have answered the present round of fetches with a *archive.DamageError. The round starts at retryAt.
+	lackingNodes []quorum.NodeID
+	retryAt      time.Duration
+
+	// deletableIndex is the applied index from which the file may be deleted unless it is listed, or 0 if none is known.
+	deletableIndex uint64
+
+	queue   queueID
+	element *list.Element
+}
+
+// inventory has a replica's files. Each is in the queue that its fields imply.
+type inventory struct {
+	files  map[archive.Name]*file
+	queues [queueCount]list.List
+	// listedBytes is the size of the listedCount files of the catalog, and missingBytes that of those that are not intact.
+	listedCount               int
+	listedBytes, missingBytes int64
+}
+
+func (v *inventory) findOrAdd(name archive.Name) *file {
+	found := v.files[name]
+	if found == nil {
+		if v.files == nil {
+			v.files = map[archive.Name]*file{}
+		}
+		found = &file{name: name}
+		v.files[name] = found
+	}
+	return found
+}
+
+// describe returns the file of descriptor, which it retains. A change of the file must follow.
+func (v *inventory) describe(descriptor *archive.Descriptor) *file {
+	found := v.findOrAdd(descriptor.Name)
+	found.descriptor = descriptor
+	return found
+}
+
+func (v *inventory) listFile(descriptor *archive.Descriptor, isNew bool, now time.Duration) {
+	added := v.describe(descriptor)
+	added.isListed = true
+	added.deletableIndex = 0
+	added.addedAt = 0
+	if isNew {
+		added.addedAt = now
+	}
+	added.isUnavailable = false
+	added.lackingNodes = nil
+	added.retryAt = 0
+	v.listedCount++
+	v.listedBytes += descriptor.GetFileBytes()
+	v.requeue(added)
+}
+
+func (v *inventory) unlistFile(descriptor *archive.Descriptor, isSuperseded bool) {
+	removed := v.files[descriptor.Name]
+	removed.isListed = false
+	if isSuperseded {
+		removed.deletableIndex = 1
+	}
+	v.listedCount--
+	v.listedBytes -= descriptor.GetFileBytes()
+	v.requeue(removed)
+}
+
+func (v *inventory) setPresence(changed *file, value presence) {
+	changed.presence = value
+	if value == intact {
+		changed.isUnavailable = false
+		changed.lackingNodes = nil
+		changed.retryAt = 0
+	}
+	v.requeue(changed)
+}
+
+// requeue follows each change of a file. It forgets a file that nothing refers to.
+func (v *inventory) requeue(changed *file) {
+	next := changed.chooseQueue()
+	if next != changed.queue {
+		if changed.queue != noQueue {
+			v.queues[changed.queue].Remove(changed.element)
+		}
+		if changed.queue.hasMissingFiles() {
+			v.missingBytes -= changed.descriptor.GetFileBytes()
+		}
+		changed.queue = next
+		changed.element = nil
+		if next != noQueue {
+			changed.element = v.queues[next].PushBack(changed)
+		}
+		if next.hasMissingFiles() {
+			v.missingBytes += changed.descriptor.GetFileBytes()
+		}
+	}
+	if changed.presence == absent && !changed.isListed && changed.taskCount == 0 && !changed.isBusy {
+		delete(v.files, changed.name)
+	}
+}
+
+func (q queueID) hasMissingFiles() bool { return newQueue <= q && q <= unavailableQueue }
+
+func (f *file) chooseQueue() queueID {
+	switch {
+	case !f.isListed && f.presence != absent && f.taskCount == 0:
+		return unlistedQueue
+	case !f.isListed || f.presence == intact:
+		return noQueue
+	case f.isUnavailable:
+		return unavailableQueue
+	case f.addedAt > 0 || f.presence == damaged:
+		return newQueue
+	}
+	return oldQueue
+}
+
+func (v *inventory) count(queue queueID) int { return v.queues[queue].Len() }
+
+func (v *inventory) countMissing() int {
+	return v.count(newQueue) + v.count(oldQueue) + v.count(unavailableQueue)
+}
+
+// iterate yields the files of queue, oldest first. The loop's body may requeue the current one.
+func (v *inventory) iterate(queue queueID) func(yield func(*file) bool) {
+	return func(yield func(*file) bool) {
+		for element := v.queues[queue].Front(); element != nil; {
+			next := element.Next()
+			if !yield(element.Value.(*file)) {
+				return
+			}
+			element = next
+		}
+	}
+}
+
+// HasFile reports that the node has flushed a file, and knows of no damage in it.
+func (s *Shard) HasFile(name archive.Name) bool {
+	found := s.inventory.files[name]
+	return found != nil && found.presence == intact
+}
+
+// IsOnDisk is true also for a damaged copy, whose other pages a read may still use.
+func (s *Shard) IsOnDisk(name archive.Name) bool {
+	found := s.inventory.files[name]
+	return found != nil && found.presence != absent
+}
+
+// NoteDamage reports that a read of a file has failed. The node verifies its copy, and fetches another if it must.
+func (s *Shard) NoteDamage(name archive.Name) {
+	if !s.HasFile(name) {
+		return
+	}
+	found := s.inventory.files[name]
+	s.inventory.setPresence(found, damaged)
+	if found.isListed {
+		s.completeIndex = 0
+	}
+	s.hasInput = true
+}

@@ -1,0 +1,116 @@
+package filesync
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/replica"
+)
+
+// Host is what the package needs from its engine.
+type Host interface {
+	// StartArchiveJob and FetchArchiveFile are those of engine.Host.
+	StartArchiveJob(job *Job)
+	FetchArchiveFile(fetch *Fetch)
+	// GetBootID returns the boot ID in a peer's latest frame, or 0. Shard.NotePeerRestart follows each change.
+	GetBootID(node quorum.NodeID) uint64
+	// WakeShard makes the next tick visit a shard, which it attaches if the node has none. It returns nil if the shard cannot exist.
+	WakeShard(id quorum.ShardID) *Shard
+}
+
+// budgetInterval paces the choice of the tails to freeze while the node is over its budget.
+const budgetInterval = 100 * time.Millisecond
+
+// Node is the state that the shards of a node share. The zero value does nothing.
+type Node struct {
+	env     *replica.Env
+	host    Host
+	options Options
+	shards  []*Shard
+
+	// The shards do nothing until isListed, which means that their inventories have the files on the disk.
+	isListingStarted, isListed bool
+	// tailBytes and listedBytes are sums over shards, and archivingCount counts those that list a file.
+	tailBytes, listedBytes int64
+	archivingCount         int
+	budgetAt               time.Duration
+
+	pacing   [laneCount]taskPacer
+	building [laneCount]int
+	fetches  fetchLimiter
+	// isDeleting and isVerifying are true while such a job runs.
+	isDeleting, isVerifying bool
+	// deleteAt delays the next deletion after a failed one.
+	deleteAt time.Duration
+}
+
+// Init precedes the first Shard.Attach.
+func (n *Node) Init(env *replica.Env, host Host, options Options) {
+	n.env = env
+	n.host = host
+	n.options = options
+}
+
+// Tick does the periodic work that concerns no single shard.
+func (n *Node) Tick() {
+	if !n.isListingStarted && n.env.ProtocolVersion >= protocol.Version5 {
+		n.listFiles()
+	}
+	if n.tailBytes > n.options.TailBudgetBytes && n.env.Now >= n.budgetAt {
+		n.budgetAt = n.env.Now + budgetInterval
+		n.requestFreezes()
+	}
+}
+
+// listFiles deletes nothing: an entry that a replica has yet to apply may name any file.
+func (n *Node) listFiles() {
+	n.isListingStarted = true
+	var keys []archive.Key
+	n.host.StartArchiveJob(&Job{
+		Kind: JobRead,
+		Run:  func(disk archive.Disk) { keys = disk.ListKeys() },
+		Finish: func() {
+			n.isListed = true
+			for _, key := range keys {
+				owner := n.host.WakeShard(key.Shard)
+				if owner != nil {
+					owner.inventory.setPresence(owner.inventory.findOrAdd(key.Name), intact)
+				}
+			}
+			for _, attached := range n.shards {
+				n.host.WakeShard(attached.replica.GetShard())
+			}
+		},
+	})
+}
+
+// requestFreezes asks the leaders to freeze the largest tails, until the rest take three quarters of the budget.
+// A tail that cannot be frozen counts as gone, so it does not turn the other shards' tails into tiny files.
+func (n *Node) requestFreezes() {
+	largestFirst := slices.Clone(n.shards)
+	slices.SortStableFunc(largestFirst, func(left, right *Shard) int { return cmp.Compare(right.state.TailBytes, left.state.TailBytes) })
+	remainingBytes := n.tailBytes
+	for _, large := range largestFirst {
+		if remainingBytes <= n.options.TailBudgetBytes/4*3 {
+			break
+		}
+		remainingBytes -= large.state.TailBytes
+		large.freezeTail = large.state.getTailNumber()
+		n.host.WakeShard(large.replica.GetShard())
+	}
+}
+
+// GetFilterShareBytes returns the shard's part of Options.FilterBytes. Half of that memory is divided evenly, and half
+// by the size of the catalogs. The merges keep the filters of the young runs within it.
+func (s *Shard) GetFilterShareBytes() int64 {
+	n := s.node
+	if s.inventory.listedBytes == 0 {
+		return 0
+	}
+	share := (1/float64(n.archivingCount) + float64(s.inventory.listedBytes)/float64(n.listedBytes)) / 2
+	return int64(share * float64(n.options.FilterBytes))
+}

@@ -1,0 +1,208 @@
+package filesync
+
+import (
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/outcome"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/replica"
+	"bunting.example/wqkv/internal/core/shardpolicy"
+)
+
+// resendInterval is how long an offer or a report waits for its echo, beyond the round trip.
+const resendInterval = 200 * time.Millisecond
+
+// Store is the replicated state whose files a Shard keeps.
+type Store interface {
+	// CanPropose reports whether the leader may log one of the two entries below. They return its index.
+	CanPropose() bool
+	ProposeFreeze(tail uint64, drainBytes int64) uint64
+	ProposeAddFile(file archive.Descriptor) uint64
+}
+
+// State is a replica's applied state. It is zero while the replica has none.
+type State struct {
+	outcome.ArchiveStatus
+	AppliedIndex uint64
+	// PinnedCatalogs are those of backups in progress.
+	PinnedCatalogs []archive.Catalog
+}
+
+// getTailNumber returns the number that the tail gets when it is frozen.
+func (s *State) getTailNumber() uint64 {
+	if s.Frozen != nil {
+		return s.Frozen.Number + 1
+	}
+	return s.Catalog.GetLastTail() + 1
+}
+
+// needsFile reports whether an AddFile for extent would be accepted.
+func (s *State) needsFile(extent archive.Extent) bool {
+	_, isMergeStep := s.Catalog.PrepareMerge(extent)
+	return isMergeStep || s.Frozen != nil && s.Frozen.GetExtent() == extent
+}
+
+// Shard has the files of one replica. Its driver calls Observe and Advance whenever IsDue.
+type Shard struct {
+	node    *Node
+	replica *replica.Replica
+	store   Store
+	state   State
+	// isStateContinuous means that the next State results from applying entries to state.
+	isStateContinuous bool
+
+	inventory inventory
+	member
+	copier
+	// coordinator is nil unless this replica leads, and has had anything to coordinate in this term.
+	coordinator *coordinator
+
+	// hasInput asks for an Advance in this iteration, and hasWork for one on the next tick.
+	// Longer delays need neither, because an idle shard is ticked every few seconds.
+	hasInput, hasWork bool
+}
+
+// Attach makes s part of node.
+func (s *Shard) Attach(node *Node, consensus *replica.Replica, store Store) {
+	s.node = node
+	s.replica = consensus
+	s.store = store
+	node.shards = append(node.shards, s)
+}
+
+// Tick makes Advance due, after the entries that this iteration applies.
+func (s *Shard) Tick() { s.hasInput = true }
+
+// IsDue reports that Advance has an input.
+func (s *Shard) IsDue() bool {
+	return s.hasInput || s.coordinator != nil && s.coordinator.awaitedIndex <= s.replica.GetLog().GetAppliedIndex()
+}
+
+// IsIdle reports that Advance has no work until the next input, or for a few seconds.
+func (s *Shard) IsIdle() bool { return !s.hasInput && !s.hasWork }
+
+// NoteStateReplaced follows a state copy or the loss of the replica.
+func (s *Shard) NoteStateReplaced() {
+	s.isStateContinuous = false
+	s.completeIndex = 0
+	s.hasInput = true
+}
+
+// Observe passes the applied state. It may be omitted while an apply job owns that.
+func (s *Shard) Observe(state State) {
+	s.node.tailBytes += state.TailBytes - s.state.TailBytes
+	s.isStateContinuous = s.isStateContinuous && state.AppliedIndex >= s.state.AppliedIndex
+	if !state.Catalog.IsSame(&s.state.Catalog) {
+		s.observeCatalog(state.Catalog)
+	}
+	s.state = state
+	s.isStateContinuous = s.hasState()
+}
+
+func (s *Shard) observeCatalog(catalog archive.Catalog) {
+	n := s.node
+	n.listedBytes -= s.inventory.listedBytes
+	if s.inventory.listedBytes > 0 {
+		n.archivingCount--
+	}
+	catalog.VisitChanges(&s.state.Catalog,
+		func(added *archive.Descriptor) { s.inventory.listFile(added, s.isStateContinuous, s.getNow()) },
+		// Another state may be older than the previous one, and then the file will be listed again.
+		func(removed *archive.Descriptor) { s.inventory.unlistFile(removed, s.isStateContinuous) })
+	n.listedBytes += s.inventory.listedBytes
+	if s.inventory.listedBytes > 0 {
+		n.archivingCount++
+	}
+	if s.coordinator != nil {
+		s.coordinator.noteCatalogChange()
+	}
+}
+
+// Advance acts on the inputs and the time since the last call.
+func (s *Shard) Advance() {
+	s.hasInput = false
+	s.hasWork = false
+	if !s.node.isListed || s.replica.IsHalted() {
+		s.coordinator = nil
+		return
+	}
+	s.advanceMember()
+	// The leader is a member too, and its own offers and reports take no time.
+	for s.advanceCoordinator(); s.hasInput; s.advanceCoordinator() {
+		s.hasInput = false
+		s.advanceMember()
+	}
+}
+
+// Receive handles a message for which IsMessage is true. It ignores a malformed one.
+func (s *Shard) Receive(from quorum.NodeID, message *replica.Message) {
+	if !s.node.isListed {
+		return
+	}
+	s.hasInput = true
+	switch message.Kind {
+	case OfferMessage:
+		s.receiveOffer(from, message)
+	case ReportMessage:
+		if s.engageCoordinator() && message.Term == s.coordinator.term {
+			s.coordinator.receiveReport(from, message)
+		}
+	case ReleaseRequest:
+		if s.engageCoordinator() {
+			s.coordinator.receiveReleaseRequest(from, message.RPCID)
+		}
+	case ReleaseReply:
+		s.receiveReleaseReply(message.RPCID)
+	case DamageNotice:
+		if len(message.Payload) == len(archive.Name{}) {
+			s.NoteDamage(archive.Name(message.Payload))
+		}
+	}
+}
+
+// NotePeerRestart forgets what an earlier process of node has reported: the new one may have another disk.
+func (s *Shard) NotePeerRestart(node quorum.NodeID) {
+	if s.coordinator != nil {
+		s.coordinator.forgetMember(node)
+	}
+}
+
+func (s *Shard) hasState() bool { return s.state.AppliedIndex > 0 }
+
+func (s *Shard) getNow() time.Duration { return s.node.env.Now }
+
+func (s *Shard) getSelf() quorum.NodeID { return s.node.env.Self }
+
+func (s *Shard) getHealth(node quorum.NodeID) shardpolicy.Health {
+	return s.node.env.Node.GetHealth(node)
+}
+
+func (s *Shard) isIntended(node quorum.NodeID) bool {
+	return slices.Contains(s.replica.ListIntendedMembers(), node)
+}
+
+func (s *Shard) getResendTime(to quorum.NodeID) time.Duration {
+	return s.getNow() + resendInterval + s.getHealth(to).RoundTrip
+}
+
+func (s *Shard) send(to quorum.NodeID, message replica.Message) {
+	message.Shard = s.replica.GetShard()
+	if to == s.getSelf() {
+		s.Receive(to, &message)
+	} else {
+		s.node.env.Node.Send(to, &message)
+	}
+}
+
+func (s *Shard) startJob(kind JobKind, run func(archive.Disk), finish func()) {
+	s.node.host.StartArchiveJob(&Job{Kind: kind, Shard: s.replica.GetShard(), Run: run, Finish: func() {
+		s.hasInput = true
+		finish()
+	}})
+}
+
+func (s *Shard) getKey(name archive.Name) archive.Key {
+	return archive.Key{Shard: s.replica.GetShard(), Name: name}
+}

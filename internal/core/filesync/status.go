@@ -1,0 +1,78 @@
+package filesync
+
+import (
+	"bytes"
+	"slices"
+
+	"bunting.example/wqkv/internal/core/archive"
+)
+
+// maxReportedFiles bounds Status.UnavailableFiles.
+const maxReportedFiles = 100
+
+// Status describes the files of a replica, for operators.
+type Status struct {
+	// FileCount and FileBytes are those of the catalog. MissingCount and MissingBytes are the part without an intact local copy.
+	FileCount, MissingCount int
+	FileBytes, MissingBytes int64
+	// TailBytes includes the frozen tail.
+	TailBytes int64
+	// UnavailableFiles are the first of the missing files that no reachable node has provided.
+	UnavailableFiles []*archive.Descriptor
+	// LacksCopies is true on a leader unless a write quorum has all files, and so has each working member that should.
+	LacksCopies bool
+}
+
+// GetStatus describes the state of the last Observe.
+func (s *Shard) GetStatus() Status {
+	status := Status{
+		FileCount: s.inventory.listedCount, MissingCount: s.inventory.countMissing(),
+		FileBytes: s.inventory.listedBytes, MissingBytes: s.inventory.missingBytes,
+		TailBytes: s.state.TailBytes,
+	}
+	if s.state.Frozen != nil {
+		status.TailBytes += s.state.Frozen.CountBytes()
+	}
+	for unavailable := range s.inventory.iterate(unavailableQueue) {
+		if len(status.UnavailableFiles) == maxReportedFiles {
+			break
+		}
+		status.UnavailableFiles = append(status.UnavailableFiles, unavailable.descriptor)
+	}
+	if s.replica.IsLeader() && status.FileCount > 0 {
+		status.LacksCopies = s.coordinator == nil ||
+			!s.coordinator.areCopiesRestored(func(member *memberState) bool { return member.report.coverage == coversAll })
+	}
+	return status
+}
+
+// ListIntactFiles returns the listed files that the node believes it has, for a scrub.
+func (s *Shard) ListIntactFiles() (files []*archive.Descriptor) {
+	for listed := range s.state.Catalog.ListFiles(archive.AllHashes) {
+		if s.HasFile(listed.Name) {
+			files = append(files, listed)
+		}
+	}
+	return files
+}
+
+// Inspection is the part of a replica's files that tests check.
+type Inspection struct {
+	// IntactFiles are in ascending order. They include the files that are not listed.
+	IntactFiles   []archive.Name
+	UnlistedCount int
+	// HasTask is true while the replica's latest offer has a task.
+	HasTask bool
+}
+
+// Inspect changes nothing.
+func (s *Shard) Inspect() Inspection {
+	inspection := Inspection{UnlistedCount: s.inventory.count(unlistedQueue), HasTask: s.offer.tasks != [laneCount]task{}}
+	for name, known := range s.inventory.files {
+		if known.presence == intact {
+			inspection.IntactFiles = append(inspection.IntactFiles, name)
+		}
+	}
+	slices.SortFunc(inspection.IntactFiles, func(left, right archive.Name) int { return bytes.Compare(left[:], right[:]) })
+	return inspection
+}

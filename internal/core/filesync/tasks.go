@@ -1,0 +1,253 @@
+package filesync
+
+import (
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// laneLimits are the constants of a lane.
+var laneLimits = [laneCount]struct {
+	// timeout ends a task, and doubles with each failure in a row.
+	timeout time.Duration
+	// A node leads at most maxTasks tasks that are younger than pacedAge. Older ones are stuck, and must not stop the other shards.
+	maxTasks int
+	pacedAge time.Duration
+}{
+	tailLane:  {timeout: 2 * time.Second, maxTasks: 16, pacedAge: 500 * time.Millisecond},
+	mergeLane: {timeout: 10 * time.Second, maxTasks: 2, pacedAge: 5 * time.Second},
+}
+
+const (
+	maxDoublings = 4
+	// taskRetryDelay follows the second failure in a row, and doubles with each further one.
+	taskRetryDelay = 100 * time.Millisecond
+	// filterBytesPerRecord is that of archive.Filter.
+	filterBytesPerRecord = 2.3
+)
+
+// lane is the leader's state for one sequence of tasks.
+type lane struct {
+	task      task
+	startedAt time.Duration
+	// builderBootID is that of the builder's process when the task started.
+	builderBootID uint64
+	// sequence is that of the first offer with task as it is now. Only a report that echoes it refers to task.
+	sequence uint64
+	// addIndex is that of the task's AddFile, or 0. From then on the task stays until that entry is applied.
+	addIndex uint64
+	// failureCount counts the tasks since the last that added its file. failedBuilder is that of the latest.
+	failureCount  int
+	failedBuilder quorum.NodeID
+	retryAt       time.Duration
+}
+
+// taskPacer has the start times of the young tasks that a node leads in one lane.
+type taskPacer struct{ startTimes []time.Duration }
+
+func (p *taskPacer) acquire(laneIndex int, now time.Duration) bool {
+	limits := laneLimits[laneIndex]
+	p.startTimes = slices.DeleteFunc(p.startTimes, func(startedAt time.Duration) bool { return now-startedAt > limits.pacedAge })
+	if len(p.startTimes) >= limits.maxTasks {
+		return false
+	}
+	p.startTimes = append(p.startTimes, now)
+	return true
+}
+
+func (p *taskPacer) release(startedAt time.Duration) {
+	index := slices.Index(p.startTimes, startedAt)
+	if index >= 0 {
+		p.startTimes = slices.Delete(p.startTimes, index, index+1)
+	}
+}
+
+func (s *Shard) isTailFull() bool {
+	limitBytes := s.node.options.TailBytes
+	return limitBytes > 0 && (s.state.TailBytes >= limitBytes || s.state.IsFreezeDue)
+}
+
+func (c *coordinator) advanceTasks() {
+	for laneIndex := range c.lanes {
+		c.advanceTask(laneIndex)
+	}
+	c.freezeTail()
+	c.awaitedIndex = noIndex
+	for laneIndex := range c.lanes {
+		c.startTask(laneIndex)
+		c.shard.hasWork = c.shard.hasWork || c.lanes[laneIndex].task.id != 0
+	}
+	for _, index := range [...]uint64{c.freezeIndex, c.lanes[tailLane].addIndex, c.lanes[mergeLane].addIndex} {
+		if index != 0 {
+			c.awaitedIndex = min(c.awaitedIndex, index)
+		}
+	}
+}
+
+func (c *coordinator) freezeTail() {
+	s := c.shard
+	if c.freezeIndex > s.state.AppliedIndex {
+		return
+	}
+	c.freezeIndex = 0
+	number := s.state.getTailNumber()
+	isRequested := s.node.options.TailBytes > 0 && s.state.TailBytes > 0 &&
+		slices.ContainsFunc(c.members, func(member memberState) bool { return member.report.freezeTail == number })
+	if s.state.Frozen == nil && (s.isTailFull() || isRequested) && s.store.CanPropose() {
+		c.freezeIndex = s.store.ProposeFreeze(number, s.node.options.TailBytes)
+	}
+}
+
+func (c *coordinator) startTask(laneIndex int) {
+	s := c.shard
+	current := &c.lanes[laneIndex]
+	if current.task.id != 0 {
+		return
+	}
+	extent, ok := c.planExtent(laneIndex)
+	if !ok || !s.replica.CanPropose() {
+		return
+	}
+	if s.getNow() < current.retryAt || !s.node.pacing[laneIndex].acquire(laneIndex, s.getNow()) {
+		s.hasWork = true
+		return
+	}
+	c.lastTaskID++
+	current.task = task{id: c.lastTaskID, builder: c.chooseBuilder(laneIndex), extent: extent}
+	current.builderBootID = s.node.host.GetBootID(current.task.builder)
+	current.startedAt = s.getNow()
+	current.sequence = c.offer.sequence + 1
+	if laneIndex == tailLane && current.failureCount == 0 {
+		// The leader applies the AddFile on the event loop, which would otherwise sum the records.
+		frozen := s.state.Frozen
+		s.startJob(JobBuild, func(archive.Disk) { frozen.GetSummary() }, func() {})
+	}
+}
+
+func (c *coordinator) planExtent(laneIndex int) (extent archive.Extent, ok bool) {
+	s := c.shard
+	switch {
+	case laneIndex == tailLane && s.state.Frozen != nil:
+		return s.state.Frozen.GetExtent(), true
+	case laneIndex == tailLane || c.isMergeSettled:
+		return archive.Extent{}, false
+	}
+	policy := archive.MergePolicy{
+		MaxYoungRecords: max(int(float64(s.GetFilterShareBytes())/filterBytesPerRecord/2), 1),
+		TierRunCount:    s.node.options.TierRunCount,
+		FileBytes:       s.node.options.MergedFileBytes,
+	}
+	extent, ok = policy.PlanMerge(&s.state.Catalog)
+	c.isMergeSettled = !ok
+	return extent, ok
+}
+
+// chooseBuilder takes turns among the best members. The leader comes late, since it has the most other work.
+func (c *coordinator) chooseBuilder(laneIndex int) (best quorum.NodeID) {
+	const (
+		leads = 1 << iota
+		unfit
+		behind
+		failedLast
+		lacksInputs
+		down
+	)
+	s := c.shard
+	current := &c.lanes[laneIndex]
+	bestPenalty := 0
+	for offset := range c.members {
+		candidate := &c.members[(int(c.lastTaskID%uint64(len(c.members)))+offset)%len(c.members)]
+		health := s.getHealth(candidate.node)
+		isSelf := candidate.node == s.getSelf()
+		penalty := selectIf(isSelf && current.failureCount == 0, leads) |
+			selectIf(!health.IsFitSuccessor(), unfit) |
+			selectIf(!isSelf && !s.replica.IsReady(candidate.node), behind) |
+			selectIf(candidate.node == current.failedBuilder, failedLast) |
+			selectIf(health.Down, down)
+		// After a failure every member gets its turn, since one that lacks some file may still have these inputs.
+		if laneIndex == mergeLane && current.failureCount < 2 {
+			penalty |= selectIf(candidate.report.coverage == coversSome, lacksInputs)
+		}
+		if best == 0 || penalty < bestPenalty {
+			best = candidate.node
+			bestPenalty = penalty
+		}
+	}
+	return best
+}
+
+func (c *coordinator) advanceTask(laneIndex int) {
+	s := c.shard
+	current := &c.lanes[laneIndex]
+	hasFile := func(member *memberState) bool { return current.getProgress(laneIndex, member).hasFile }
+	switch {
+	case current.task.id == 0 || current.addIndex > s.state.AppliedIndex:
+	case current.addIndex != 0:
+		// The catalog need not list a file that was added: it may have expired at once.
+		c.endTask(laneIndex, s.state.needsFile(current.task.extent))
+	case isKnown(&current.task.file) && c.isWriteQuorum(hasFile):
+		if s.store.CanPropose() {
+			current.addIndex = s.store.ProposeAddFile(current.task.file)
+		}
+	case c.isTaskLost(laneIndex):
+		c.endTask(laneIndex, true)
+	case !isKnown(&current.task.file):
+		built := current.getProgress(laneIndex, c.findMember(current.task.builder)).built
+		if built.Extent == current.task.extent {
+			current.task.file = built
+			current.sequence = c.offer.sequence + 1
+		}
+	}
+}
+
+// getProgress returns the zero value unless member, which may be nil, has reported on the task as it is now.
+func (l *lane) getProgress(laneIndex int, member *memberState) taskProgress {
+	if member == nil || member.report.offerSequence < l.sequence {
+		return taskProgress{}
+	}
+	return member.report.progress[laneIndex]
+}
+
+// isTaskLost reports a timeout, or a fault of the builder before another member has the file.
+func (c *coordinator) isTaskLost(laneIndex int) bool {
+	s := c.shard
+	current := &c.lanes[laneIndex]
+	if s.getNow()-current.startedAt > laneLimits[laneIndex].timeout<<min(current.failureCount, maxDoublings) {
+		return true
+	}
+	node := current.task.builder
+	for index := range c.members {
+		if c.members[index].node != node && current.getProgress(laneIndex, &c.members[index]).hasFile {
+			return false
+		}
+	}
+	builder := c.findMember(node)
+	health := s.getHealth(node)
+	// After one failure a slow builder gets its time, because all may be slow.
+	return builder == nil || current.getProgress(laneIndex, builder).hasBuildFailed || health.Down ||
+		health.Suspect && current.failureCount == 0 || s.node.host.GetBootID(node) != current.builderBootID
+}
+
+func (c *coordinator) endTask(laneIndex int, hasFailed bool) {
+	current := &c.lanes[laneIndex]
+	c.shard.node.pacing[laneIndex].release(current.startedAt)
+	var next lane
+	if hasFailed {
+		next.failureCount = current.failureCount + 1
+		next.failedBuilder = current.task.builder
+	}
+	if next.failureCount > 1 {
+		next.retryAt = c.shard.getNow() + taskRetryDelay<<min(next.failureCount-2, maxDoublings)
+	}
+	*current = next
+}
+
+func (c *coordinator) releaseLanes() {
+	for laneIndex := range c.lanes {
+		if c.lanes[laneIndex].task.id != 0 {
+			c.endTask(laneIndex, false)
+		}
+	}
+}

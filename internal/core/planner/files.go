@@ -1,0 +1,25 @@
+package planner
+
+import "bunting.example/wqkv/internal/core/quorum"
+
+// FileCopies knows which members have a shard's archive files. A change of the table copies only the log.
+type FileCopies interface {
+	// HasQuorumOfCopies reports whether a write quorum of table has every file.
+	HasQuorumOfCopies(table quorum.Table) bool
+}
+
+// mustAwaitFiles reports that table removes a responsive member before a write quorum of the rest has the files.
+// The member's votes move meanwhile. A joiner that has not caught up may always leave, so that a failed join ends.
+func (s *shardPlan) mustAwaitFiles(table quorum.Table) bool {
+	leaver := s.pickMember(func(m *member) bool {
+		return table.FindMember(m.id) < 0 && m.class != classDown && !isCatchingUp(m)
+	})
+	if leaver == nil || s.view.Files == nil || s.view.Files.HasQuorumOfCopies(table) {
+		return false
+	}
+	s.scheduleRetry()
+	if s.view.TableAge >= slowMoveDelay {
+		s.noteBlockedMove(leaver, "leaves once the other members have copied the archive's files: 'wqkv status' shows their progress")
+	}
+	return true
+}

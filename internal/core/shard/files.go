@@ -1,0 +1,46 @@
+package shard
+
+import (
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/filesync"
+)
+
+// GetFiles returns the replica's archive files.
+func (s *Shard) GetFiles() *filesync.Shard { return &s.files }
+
+func (s *Shard) attachFiles() { s.files.Attach(&s.env.Files, s.replica, (*fileStore)(s)) }
+
+// observeFiles never waits for an apply job, so a follower's files follow its catalog by one tick.
+func (s *Shard) observeFiles() {
+	switch {
+	case s.machine.hasJob:
+	case !s.HasData() || s.IsLoading():
+		s.files.Observe(filesync.State{})
+	default:
+		store := s.machine.getStore()
+		s.files.Observe(filesync.State{
+			ArchiveStatus:  store.GetOutcomes().GetArchiveStatus(),
+			AppliedIndex:   s.GetAppliedIndex(),
+			PinnedCatalogs: store.ListPinnedCatalogs(s.env.Now),
+		})
+	}
+}
+
+// fileStore implements filesync.Store without adding its methods to the Shard's API.
+type fileStore Shard
+
+func (f *fileStore) CanPropose() bool {
+	s := (*Shard)(f)
+	return s.getVersion() >= protocol.Version5 && s.canProposeChange()
+}
+
+func (f *fileStore) ProposeFreeze(tail uint64, drainBytes int64) uint64 {
+	freeze := command.FreezeArguments{Tail: tail, UnixMs: f.env.Host.ReadWallTime().LatestMs, DrainBytes: drainBytes}
+	return f.replica.Propose(new(freeze.BuildCommand()).AppendTo(nil))
+}
+
+func (f *fileStore) ProposeAddFile(file archive.Descriptor) uint64 {
+	return f.replica.Propose(new(command.AddFileArguments{File: file}.BuildCommand()).AppendTo(nil))
+}
