@@ -52,6 +52,7 @@ type Engine struct {
 	shuttingDown  bool
 	diskError     string
 	resourceLimit string
+	shardLimits   shardLimits
 	counters      Counters
 	events        eventState
 
@@ -184,6 +185,7 @@ func (e *Engine) tick() {
 	e.updateClock()
 	if isDue(&e.maintainAt, now, maintenanceInterval) {
 		e.updatePeerSet()
+		e.updateShardLimits()
 	}
 	e.env.CreditResendBudget = e.options.MaxIterationWeight
 	e.env.Files.Tick()

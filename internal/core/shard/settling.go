@@ -8,19 +8,10 @@ import (
 	"fmt"
 
 	"bunting.example/wqkv/internal/core/command"
-	"bunting.example/wqkv/internal/core/quorum"
 )
 
 // maxCancellationsAtLimit bounds the records, of about 30 bytes each, that one leader adds for unknown identities at a limit.
 const maxCancellationsAtLimit = 1024
-
-// hasRoom reports whether the leader accepts new data. The system shard must accept the new nodes that end a shortage.
-func (s *Shard) hasRoom() bool { return s.HasCapacity() || s.GetShard() == quorum.SystemShard }
-
-// buildLimitRefusal returns the answer to a new write while hasRoom is false.
-func (s *Shard) buildLimitRefusal() command.Result {
-	return command.Result{Status: command.StatusExhausted, Refusal: command.RefusalResourceLimit, Message: s.env.Host.DescribeResourceLimit()}
-}
 
 // refuseNewWrite answers a command that the leader must not log now, and reports whether it has.
 // It runs at each attempt to route the command.

@@ -89,6 +89,8 @@ type Shard struct {
 	pendingRequests, pendingBytes int
 	// cancellationsAtLimit counts those that this leader has proposed since it last had capacity for a write.
 	cancellationsAtLimit int
+	// isOversized is the result of the last SetOversizedMembers.
+	isOversized bool
 	// isSecretLogged means that this leader's log gives every key a secret.
 	isSecretLogged bool
 	versionEntry   versionEntry

@@ -1,0 +1,121 @@
+package engine
+
+// A node at its memory or disk limit refuses new data for all its shards, and one shard can take it there: that of a
+// merchant. So a node that is nearly full names its oversized shards in its frames, and their leaders refuse new data
+// first. The other shards keep the remaining room. journal/disk-limit-and-forecast.md has the alternatives.
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+const (
+	// A shard's excess is its size beyond oversizeFactor times the median of the node's data shards.
+	oversizeFactor = 2
+	// A shard is oversized once the free space is less than its excess divided by these. The margin is larger for
+	// memory, because only a garbage collection measures it, and the heap can grow by a fifth between two.
+	memoryMarginDivisor = 2
+	diskMarginDivisor   = 8
+	// marginHysteresisDivisor enlarges the margin of a shard that is oversized already.
+	marginHysteresisDivisor = 4
+	// maxOversizedShards bounds the list in a frame. With more, the node is simply full.
+	maxOversizedShards = 16
+)
+
+// FreeSpace is the data that a node can add before it refuses new data.
+type FreeSpace struct{ MemoryBytes, DiskBytes int64 }
+
+type shardLimits struct {
+	// freeSpace is nil until the driver has measured it.
+	freeSpace *FreeSpace
+	// oversized lists the shards that this node has no more room for.
+	oversized []quorum.ShardID
+	// named lists the shards that this node or a peer found oversized at the last update.
+	named []quorum.ShardID
+}
+
+// SetFreeSpace reports a measurement. It takes effect within maintenanceInterval.
+func (e *Engine) SetFreeSpace(space FreeSpace) { e.shardLimits.freeSpace = &space }
+
+func (e *Engine) updateShardLimits() {
+	limits := &e.shardLimits
+	if limits.freeSpace != nil {
+		byMemory := e.findOversizedShards(limits.freeSpace.MemoryBytes, memoryMarginDivisor, (*hostedShard).EstimateDataBytes)
+		byDisk := e.findOversizedShards(limits.freeSpace.DiskBytes, diskMarginDivisor, (*hostedShard).estimateDiskBytes)
+		oversized := mergeShardLists(byMemory, byDisk)
+		limits.oversized = oversized[:min(len(oversized), maxOversizedShards)]
+	}
+	previous := limits.named
+	limits.named = limits.oversized
+	for _, known := range e.peerList {
+		limits.named = mergeShardLists(limits.named, known.oversizedShards)
+	}
+	for _, id := range mergeShardLists(previous, limits.named) {
+		hosted := e.findShard(id)
+		if hosted != nil {
+			hosted.SetOversizedMembers(func(node quorum.NodeID) bool { return e.isOversizedOn(node, id) })
+		}
+	}
+}
+
+func (h *hostedShard) estimateDiskBytes() int64 { return h.EstimateDataBytes() }
+
+func (e *Engine) findOversizedShards(freeBytes, marginDivisor int64, measureBytes func(*hostedShard) int64) (oversized []quorum.ShardID) {
+	// This spares a node with room the sorting.
+	isLarge := func(hosted *hostedShard) bool { return measureBytes(hosted) > freeBytes }
+	if !slices.ContainsFunc(e.shardList, isLarge) {
+		return nil
+	}
+	dataShards := slices.DeleteFunc(slices.Clone(e.shardList), func(hosted *hostedShard) bool {
+		return !hosted.HasData() || hosted.GetShard() == quorum.SystemShard
+	})
+	var sizes []int64
+	for _, hosted := range dataShards {
+		sizes = append(sizes, measureBytes(hosted))
+	}
+	slices.Sort(sizes)
+	for _, hosted := range dataShards {
+		marginBytes := (measureBytes(hosted) - oversizeFactor*sizes[(len(sizes)-1)/2]) / marginDivisor
+		if slices.Contains(e.shardLimits.oversized, hosted.GetShard()) {
+			marginBytes += marginBytes / marginHysteresisDivisor
+		}
+		if max(freeBytes, 0) < marginBytes {
+			oversized = append(oversized, hosted.GetShard())
+		}
+	}
+	return oversized
+}
+
+func (e *Engine) isOversizedOn(node quorum.NodeID, id quorum.ShardID) bool {
+	if node == e.self {
+		return slices.Contains(e.shardLimits.oversized, id)
+	}
+	known := e.findPeer(node)
+	return known != nil && slices.Contains(known.oversizedShards, id)
+}
+
+// mergeShardLists returns the ascending union in new memory, or nil if it is empty.
+func mergeShardLists(first, second []quorum.ShardID) []quorum.ShardID {
+	merged := slices.Concat(first, second)
+	slices.Sort(merged)
+	return slices.Compact(merged)
+}
+
+func appendShardList(dst []byte, shards []quorum.ShardID) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(shards)))
+	for _, id := range shards {
+		dst = binary.AppendUvarint(dst, uint64(id))
+	}
+	return dst
+}
+
+func readShardList(reader *codec.Reader) (shards []quorum.ShardID) {
+	for range reader.Count(maxOversizedShards) {
+		shards = append(shards, quorum.ShardID(reader.Count(placement.MaxShardCount)))
+	}
+	return shards
+}

@@ -1,0 +1,106 @@
+package engine_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/engine"
+	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/testsupport/scripted"
+)
+
+const (
+	smallShard     quorum.ShardID = 2
+	largeShardKeys                = 16
+	ampleBytes                    = 1 << 40
+)
+
+// buildPutInShard returns a Put of the key with that index among those of the shard.
+func (c *cluster) buildPutInShard(id quorum.ShardID, index int, value string) command.Command {
+	put := c.BuildPut(value)
+	for attempt := 0; ; attempt++ {
+		put.Key = fmt.Appendf(nil, "key/%d/%d", index, attempt)
+		if c.clusterMap.FindShard(command.HashKey(put.Key)) == id {
+			return put
+		}
+	}
+}
+
+func (c *cluster) submitPutInShard(id quorum.ShardID, index int, value string) *scripted.Request {
+	return c.SubmitToShard(1, id, c.buildPutInShard(id, index, value))
+}
+
+// startClusterWithLargeShard returns three data shards, of which dataShard has 1 MiB and the others nothing.
+func startClusterWithLargeShard(t *testing.T, version protocol.Version) *cluster {
+	c := createCluster(t)
+	c.clusterMap.ProtocolVersion = version
+	c.clusterMap.Shards = slices.Repeat([]placement.Shard{{Members: allNodes}}, 4)
+	c.sendMap(allNodes...)
+	c.waitForRecovery(allNodes...)
+	for index := range largeShardKeys {
+		c.ExpectStatus(c.submitPutInShard(dataShard, index, largeValue), command.StatusOK)
+	}
+	return c
+}
+
+func (c *cluster) setFreeSpace(space engine.FreeSpace, ids ...quorum.NodeID) {
+	for _, id := range ids {
+		c.nodes[id].engine.SetFreeSpace(space)
+	}
+	c.Advance(2 * time.Second)
+}
+
+func TestOversizedShardRefusesOnlyItsOwnNewData(t *testing.T) {
+	for name, space := range map[string]engine.FreeSpace{
+		"memory": {MemoryBytes: 400 << 10, DiskBytes: ampleBytes},
+		"disk":   {MemoryBytes: ampleBytes, DiskBytes: 100 << 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startClusterWithLargeShard(t, protocol.Version5)
+			c.setFreeSpace(space, 1, 2)
+			recorded := c.buildPutInShard(dataShard, largeShardKeys, "a write quorum has room")
+			c.ExpectStatus(c.Submit(1, recorded), command.StatusOK)
+
+			// The leader has room, so only the frames of its peers can stop it.
+			c.setFreeSpace(engine.FreeSpace{MemoryBytes: ampleBytes, DiskBytes: ampleBytes}, 1)
+			c.setFreeSpace(space, 3, 4)
+			refusal := c.ExpectStatus(c.submitPutInShard(dataShard, 0, "new"), command.StatusExhausted)
+			if refusal.Refusal != command.RefusalResourceLimit || !strings.Contains(refusal.Message, "shard 1 is much larger") {
+				t.Errorf("the refusal is %v, %q, expected resource_limit and the shard", refusal.Refusal, refusal.Message)
+			}
+			c.ExpectStatus(c.submitPutInShard(smallShard, 0, "new"), command.StatusOK)
+			c.ExpectStatus(c.Submit(1, recorded), command.StatusOK)
+
+			for index := range largeShardKeys {
+				deletion := c.buildPutInShard(dataShard, index, "")
+				deletion.Kind = command.Delete
+				c.ExpectStatus(c.Submit(1, deletion), command.StatusOK)
+			}
+			c.Advance(2 * time.Second)
+			c.ExpectStatus(c.submitPutInShard(dataShard, 0, "new"), command.StatusOK)
+		})
+	}
+}
+
+func TestLargeShardAcceptsDataWhileItsNodesHaveRoom(t *testing.T) {
+	c := startClusterWithLargeShard(t, protocol.Version5)
+	c.setFreeSpace(engine.FreeSpace{MemoryBytes: 600 << 10, DiskBytes: 200 << 10}, allNodes...)
+	c.ExpectStatus(c.submitPutInShard(dataShard, 0, "new"), command.StatusOK)
+}
+
+func TestFramesBeforeVersion5HaveNoSecondFlags(t *testing.T) {
+	c := startClusterWithLargeShard(t, protocol.Version4)
+	c.setFreeSpace(engine.FreeSpace{}, allNodes...)
+	c.WaitUntil("a frame is in flight", func() bool { return len(c.inFlight) > 0 })
+	for _, sent := range c.inFlight {
+		if sent.data[0]&0x40 != 0 {
+			t.Fatalf("a frame has the flags %#x, which protocol version 4 cannot decode", sent.data[0])
+		}
+	}
+}
