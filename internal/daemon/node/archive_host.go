@@ -1,9 +1,125 @@
 package node
 
-import "bunting.example/wqkv/internal/core/filesync"
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"time"
 
-// StartArchiveJob implements engine.Host. The engine starts no job while Options.Archive.TailBytes is 0.
-func (l *eventLoop) StartArchiveJob(*filesync.Job) {}
+	"golang.org/x/sync/semaphore"
 
-// FetchArchiveFile implements engine.Host.
-func (l *eventLoop) FetchArchiveFile(*filesync.Fetch) {}
+	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/engine"
+	"bunting.example/wqkv/internal/core/filesync"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/daemon/storage"
+)
+
+const (
+	// maxArchiveReadJobs bounds the threads that wait for the disk on behalf of requests. The engine bounds the other jobs.
+	maxArchiveReadJobs = 32
+
+	// The archive's shares of the memory limit. A builder takes about four times its file.
+	filterMemoryDivisor     = 4
+	tailBudgetMemoryDivisor = 16
+	mergedFileMemoryDivisor = 64
+)
+
+type archiveHost struct {
+	files *storage.Archive
+	// disk is files as the engine's jobs and the peers see it.
+	disk            archive.Disk
+	readJobs, sends *semaphore.Weighted
+	// progressTimeout ends a fetch that receives nothing.
+	progressTimeout time.Duration
+	errors          logLimiter
+}
+
+func fitArchiveOptions(options filesync.Options, memoryLimitBytes int64) filesync.Options {
+	filterShareBytes := memoryLimitBytes / filterMemoryDivisor
+	options.FilterBytes = min(cmp.Or(options.FilterBytes, filterShareBytes), filterShareBytes)
+	options.TailBudgetBytes = min(options.TailBudgetBytes, memoryLimitBytes/tailBudgetMemoryDivisor)
+	options.MergedFileBytes = min(options.MergedFileBytes, int(memoryLimitBytes/mergedFileMemoryDivisor))
+	return options
+}
+
+func (n *Node) openArchive() (err error) {
+	n.archive.files, err = storage.OpenArchive(storage.Options{Directory: n.config.DataDirectory, FS: n.config.FS})
+	n.archive.disk = archiveDisk{Archive: n.archive.files, node: n}
+	n.archive.readJobs = semaphore.NewWeighted(maxArchiveReadJobs)
+	n.archive.sends = semaphore.NewWeighted(maxArchiveSends)
+	n.archive.progressTimeout = archiveProgressTimeout
+	return err
+}
+
+// GetArchiveData returns the node's copy of an archive file. A read of a missing one returns an *archive.DamageError.
+func (n *Node) GetArchiveData(shard quorum.ShardID, name archive.Name) io.ReaderAt {
+	return n.archive.disk.GetData(archive.Key{Shard: shard, Name: name})
+}
+
+// StartArchiveJob implements engine.Host.
+func (l *eventLoop) StartArchiveJob(job *filesync.Job) {
+	n := l.node
+	run := func() {
+		job.Run(n.archive.disk)
+		n.inbox.pushCall(func(e *engine.Engine) { e.CompleteArchiveJob(job) })
+	}
+	if job.Kind == filesync.JobRead {
+		n.startLimitedTask(n.archive.readJobs, run)
+	} else {
+		n.startTask(run)
+	}
+}
+
+// archiveDisk adds the node's disk limit, its injected faults and its log to the files.
+type archiveDisk struct {
+	*storage.Archive
+	node *Node
+}
+
+func (d archiveDisk) GetData(key archive.Key) io.ReaderAt {
+	data := d.Archive.GetData(key)
+	if d.node.config.Faults == nil {
+		return data
+	}
+	return delayedData{data: data, node: d.node}
+}
+
+// SaveFile leaves MinFreeDiskBytes to the log and the checkpoints.
+func (d archiveDisk) SaveFile(shard quorum.ShardID, descriptor *archive.Descriptor, source io.Reader) error {
+	n := d.node
+	freeBytes, err := n.store.FreeBytes()
+	if err == nil && freeBytes-descriptor.GetFileBytes() < n.config.MinFreeDiskBytes {
+		err = fmt.Errorf("%w: an archive file needs %d bytes, and %d are free, of which min-free-disk keeps %d",
+			storage.ErrDiskFull, descriptor.GetFileBytes(), freeBytes, n.config.MinFreeDiskBytes)
+	}
+	if err == nil {
+		n.config.Faults.DelayFlush(n.ctx)
+		err = d.Archive.SaveFile(shard, descriptor, source)
+	}
+	n.logArchiveError("cannot save an archive file", archive.Key{Shard: shard, Name: descriptor.Name}, err)
+	return err
+}
+
+func (d archiveDisk) DeleteFile(key archive.Key) error {
+	err := d.Archive.DeleteFile(key)
+	d.node.logArchiveError("cannot delete an archive file", key, err)
+	return err
+}
+
+// delayedData treats each read as a flush of a slow disk.
+type delayedData struct {
+	data io.ReaderAt
+	node *Node
+}
+
+func (d delayedData) ReadAt(dst []byte, offset int64) (int, error) {
+	d.node.config.Faults.DelayFlush(d.node.ctx)
+	return d.data.ReadAt(dst, offset)
+}
+
+func (n *Node) logArchiveError(message string, key archive.Key, err error) {
+	if err != nil && n.ctx.Err() == nil && n.archive.errors.allowEntry() {
+		n.logger.Warn(message, "shard", key.Shard, "file", key.Name.String(), "error", err)
+	}
+}

@@ -54,6 +54,7 @@ type Config struct {
 	Dialer transport.Dialer
 	// Faults is nil unless fault injection is enabled.
 	Faults *fault.Injector
+	// Engine's budgets are lowered to their shares of MemoryLimitBytes. Archive.FilterBytes of 0 selects its share.
 	Engine engine.Options
 	// The node refuses new data near MemoryLimitBytes and below MinFreeDiskBytes. Zero selects
 	// the default: 90% of the container's or machine's memory, and 256 MiB.
@@ -83,6 +84,7 @@ type Node struct {
 	marker      markerState
 	applyJobs   chan *shard.ApplyJob
 	stateCopies stateCopyLimits
+	archive     archiveHost
 	traffic     trafficCounters
 	oldForms    oldapi.Gate
 	statusLimit *semaphore.Weighted
@@ -148,6 +150,9 @@ func (n *Node) start() error {
 		return err
 	}
 	n.attachMarker() // the store may be bound although its map is lost
+	if err := n.openArchive(); err != nil {
+		return err
+	}
 	n.logger.Info("replaying the log", "data_directory", n.config.DataDirectory)
 	restored, err := engine.Restore(n.store, runtime.GOMAXPROCS(0), n.config.Engine.RetainedLogBudgetBytes)
 	if err != nil {

@@ -89,6 +89,8 @@ type Config struct {
 
 // DefaultConfig returns the production settings, without Name and DataDirectory.
 func DefaultConfig() Config {
+	options := engine.DefaultOptions()
+	options.Archive.FilterBytes = 0
 	return Config{
 		MaxProtocolVersion:   protocol.Latest,
 		ClusterName:          "wqkv",
@@ -96,7 +98,7 @@ func DefaultConfig() Config {
 		ListenAddress:        "127.0.0.1:7400",
 		Capacity:             placement.ChooseCapacity(runtime.NumCPU()),
 		MaxClientConnections: 10_000,
-		Engine:               engine.DefaultOptions(),
+		Engine:               options,
 		RequestTimeout:       5 * time.Second,
 		ShutdownTimeout:      5 * time.Second,
 	}

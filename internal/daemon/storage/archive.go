@@ -19,65 +19,90 @@ import (
 )
 
 // archiveDirectoryName is a subdirectory, because the log lists its own directory often, and a full disk has
-// tens of thousands of archive files. No node opens it yet.
+// tens of thousands of archive files.
 const archiveDirectoryName = "archive"
 
-func formatArchiveKey(key archive.Key) string { return fmt.Sprintf("%d-%s", key.Shard, key.Name) }
+// FormatArchiveKey returns the name of a file in the archive's directory.
+func FormatArchiveKey(key archive.Key) string { return fmt.Sprintf("%d-%s", key.Shard, key.Name) }
 
-func parseArchiveKey(fileName string) (key archive.Key, ok bool) {
+// ParseArchiveKey accepts only the results of FormatArchiveKey.
+func ParseArchiveKey(fileName string) (key archive.Key, ok bool) {
 	var digits string
 	_, scanErr := fmt.Sscanf(fileName, "%d-%s", &key.Shard, &digits)
 	name, decodeErr := hex.DecodeString(digits)
 	copy(key.Name[:], name)
-	return key, scanErr == nil && decodeErr == nil && formatArchiveKey(key) == fileName
+	return key, scanErr == nil && decodeErr == nil && FormatArchiveKey(key) == fileName
 }
 
 // Archive is a node's directory of archive files. Other replicas have each file too, so one that is missing or
 // damaged fails only its own reads, and never the node. Calls for different keys may be concurrent.
 type Archive struct {
 	directory *directory
-	lock      io.Closer
+
+	// creationMutex guards hasDirectory, which is false until the first save, and after one that found no directory.
+	creationMutex sync.Mutex
+	hasDirectory  bool
 
 	mutex sync.Mutex
 	// durable has a key only once its content and its directory entry are flushed, since a replica reports it then.
 	durable map[archive.Key]bool
 }
 
-// OpenArchive creates or opens the archive in options.Directory, which Open must have accepted.
-// It deletes no file for being unknown: an entry that the replica has yet to apply may name it.
+// OpenArchive opens the archive in options.Directory, which Open must have accepted and locked. It creates nothing,
+// and deletes no file for being unknown: an entry that the replica has yet to apply may name it.
 func OpenArchive(options Options) (*Archive, error) {
 	d := &directory{fs: cmp.Or[FS](options.FS, osFS{}), path: filepath.Join(options.Directory, archiveDirectoryName)}
 	d.blockBytes = d.fs.BlockBytes()
-	lock, err := d.fs.LockDirectory(d.path)
-	if err != nil {
-		return nil, fmt.Errorf("open archive directory %s: %w", d.path, err)
-	}
-	opened := &Archive{directory: d, lock: lock, durable: map[archive.Key]bool{}}
+	opened := &Archive{directory: d, durable: map[archive.Key]bool{}}
 	if err := opened.loadKeys(); err != nil {
-		return nil, errors.Join(fmt.Errorf("open archive directory %s: %w", d.path, err), lock.Close())
+		return nil, fmt.Errorf("open archive directory %s: %w", d.path, err)
 	}
 	return opened, nil
 }
 
 func (a *Archive) loadKeys() error {
-	// A killed process can leave a rename that a later power loss would take back.
-	if err := a.directory.syncEntries(); err != nil {
+	fileNames, err := a.listFileNames()
+	if err != nil || len(fileNames) == 0 {
 		return err
 	}
-	fileNames, err := a.directory.fs.ListDirectory(a.directory.path)
-	if err != nil {
+	// A killed process can leave a rename, or a new directory, that a later power loss would take back.
+	if err := cmp.Or(a.directory.syncEntries(), a.directory.fs.SyncDirectory(filepath.Dir(a.directory.path))); err != nil {
 		return err
 	}
 	for _, fileName := range fileNames {
-		if key, ok := parseArchiveKey(fileName); ok {
+		if key, ok := ParseArchiveKey(fileName); ok {
 			a.durable[key] = true
 		}
 	}
 	return a.directory.removeFiles(temporaryPrefix, parseNames(fileNames, temporaryPrefix))
 }
 
-// Close releases the directory.
-func (a *Archive) Close() error { return a.lock.Close() }
+func (a *Archive) listFileNames() ([]string, error) {
+	fileNames, err := a.directory.fs.ListDirectory(a.directory.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return fileNames, err
+}
+
+// createDirectory fails if the data directory is gone: a new one would take the place of an unmounted volume.
+func (a *Archive) createDirectory() error {
+	a.creationMutex.Lock()
+	defer a.creationMutex.Unlock()
+	if a.hasDirectory {
+		return nil
+	}
+	// This also makes durable a directory that a killed process has created.
+	if err := a.directory.fs.SyncDirectory(filepath.Dir(a.directory.path)); err != nil {
+		return err
+	}
+	lock, err := a.directory.fs.LockDirectory(a.directory.path)
+	if err != nil {
+		return err
+	}
+	a.hasDirectory = true
+	return lock.Close()
+}
 
 // ListKeys returns the durable files in ascending order. Their content may have been damaged since it was saved.
 func (a *Archive) ListKeys() []archive.Key {
@@ -92,7 +117,15 @@ func (a *Archive) ListKeys() []archive.Key {
 // early, it returns an *archive.DamageError and changes nothing.
 func (a *Archive) SaveFile(shard quorum.ShardID, descriptor *archive.Descriptor, source io.Reader) error {
 	key := archive.Key{Shard: shard, Name: descriptor.Name}
-	err := a.directory.createFile(formatArchiveKey(key), func(file File) error { return copyArchiveFile(file, descriptor, source) })
+	if err := a.createDirectory(); err != nil {
+		return fmt.Errorf("create archive directory %s: %w", a.directory.path, err)
+	}
+	err := a.directory.createFile(FormatArchiveKey(key), func(file File) error { return copyArchiveFile(file, descriptor, source) })
+	if errors.Is(err, fs.ErrNotExist) {
+		a.creationMutex.Lock()
+		a.hasDirectory = false
+		a.creationMutex.Unlock()
+	}
 	if err != nil {
 		return err
 	}
@@ -132,14 +165,14 @@ func (a *Archive) DeleteFile(key archive.Key) error {
 	a.mutex.Lock()
 	delete(a.durable, key)
 	a.mutex.Unlock()
-	if err := a.directory.removeFile(formatArchiveKey(key)); !errors.Is(err, fs.ErrNotExist) {
+	if err := a.directory.removeFile(FormatArchiveKey(key)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
 }
 
 // GetData returns the content of a file, for an archive.File. Each read opens the file, so the archive keeps no
-// descriptor, and a read of a missing file returns an *archive.DamageError.
+// descriptor. A read of a missing file or an unreadable sector returns an *archive.DamageError.
 func (a *Archive) GetData(key archive.Key) io.ReaderAt {
 	return archiveData{directory: a.directory, key: key}
 }
@@ -154,7 +187,7 @@ func (d archiveData) ReadAt(dst []byte, offset int64) (byteCount int, err error)
 	buffer := ioBuffers.Get().(*ioBuffer)
 	defer ioBuffers.Put(buffer)
 	blockBytes := d.directory.blockBytes
-	err = d.directory.useFile(formatArchiveKey(d.key), ModeRead, func(file File) error {
+	err = d.directory.useFile(FormatArchiveKey(d.key), ModeRead, func(file File) error {
 		for byteCount < len(dst) {
 			start := offset + int64(byteCount)
 			skippedBytes := int(start % int64(blockBytes))
@@ -168,7 +201,7 @@ func (d archiveData) ReadAt(dst []byte, offset int64) (byteCount int, err error)
 		return nil
 	})
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	case err != nil && !IsRetryable(err):
 		return byteCount, &archive.DamageError{Name: d.key.Name, Cause: err}
 	case err == nil && byteCount < len(dst):
 		return byteCount, io.EOF

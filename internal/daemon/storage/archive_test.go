@@ -137,13 +137,45 @@ func TestDamagedArchiveFileIsReportedAndReplaced(t *testing.T) {
 			t.Errorf("a file that is %s gave the error %v, expected a DamageError", name, sample.verifyIn(files))
 		}
 	}
-	if err := errors.Join(sample.saveIn(files), os.WriteFile(path+".bak", nil, 0o600), files.Close()); err != nil {
+	if err := errors.Join(sample.saveIn(files), os.WriteFile(path+".bak", nil, 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	files = openArchive(t, options)
-	defer files.Close()
 	unaligned, err := io.ReadAll(io.NewSectionReader(files.GetData(sample.getKey()), 4097, 1<<30))
 	if err != nil || !bytes.Equal(unaligned, sample.content[4097:]) || !slices.Equal(files.ListKeys(), []archive.Key{sample.getKey()}) {
 		t.Errorf("read %d bytes, error %v, beside the keys %v; expected the rest of the one file", len(unaligned), err, files.ListKeys())
+	}
+}
+
+func TestArchiveScrubFindsDamagedAndRemovedFiles(t *testing.T) {
+	sample := buildArchiveSample(t, 30_000)
+	options := storage.Options{Directory: t.TempDir()}
+	files := openArchive(t, options)
+	directory := filepath.Join(options.Directory, "archive")
+	path := filepath.Join(directory, storage.FormatArchiveKey(sample.getKey()))
+	if _, err := os.Stat(directory); !errors.Is(err, os.ErrNotExist) {
+		t.Fatalf("an empty archive has a directory, which earlier releases do not expect; error %v", err)
+	}
+	scrubFile := func() error { return files.ScrubFile(sample.getKey(), func() bool { return true }) }
+	changed := slices.Clone(sample.content)
+	changed[len(changed)-1] ^= 1
+	if err := errors.Join(sample.saveIn(files), scrubFile(), os.WriteFile(path, changed, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if _, ok := errors.AsType[*archive.DamageError](scrubFile()); !ok {
+		t.Errorf("the scrub of a changed file returned %v, expected a DamageError", scrubFile())
+	}
+	if err := os.RemoveAll(directory); err != nil {
+		t.Fatal(err)
+	}
+	if lost, err := files.ListLostKeys(); err != nil || !slices.Equal(lost, []archive.Key{sample.getKey()}) {
+		t.Errorf("the lost files are %v, error %v; expected the one of the removed directory", lost, err)
+	}
+	_ = sample.saveIn(files) // This save finds that the directory is gone.
+	if err := errors.Join(sample.saveIn(files), scrubFile()); err != nil {
+		t.Fatal(err)
+	}
+	if lost, err := files.ListLostKeys(); err != nil || len(lost) > 0 {
+		t.Errorf("the lost files after the repair are %v, error %v", lost, err)
 	}
 }

@@ -109,22 +109,30 @@ type Request struct {
 
 // Fetch sends request on a connection of its own and returns the response body, which
 // must not exceed limitBytes. A status other than 200 is a *RefusalError.
-func (d Dialer) Fetch(ctx context.Context, address string, request Request, limitBytes int64) ([]byte, error) {
+func (d Dialer) Fetch(ctx context.Context, address string, request Request, limitBytes int64) (body []byte, err error) {
+	err = d.Download(ctx, address, request, func(source io.Reader) (err error) {
+		body, err = io.ReadAll(http.MaxBytesReader(nil, io.NopCloser(source), limitBytes))
+		return err
+	})
+	return body, err
+}
+
+// Download is Fetch that passes the response body to receive as it arrives.
+func (d Dialer) Download(ctx context.Context, address string, request Request, receive func(io.Reader) error) error {
 	stream, release, err := d.connect(ctx, address)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer stream.Close()
 	defer release()
-	var body []byte
 	response, err := d.roundTrip(stream, bufio.NewReader(stream), address, request, http.StatusOK)
 	if err == nil {
-		body, err = io.ReadAll(http.MaxBytesReader(nil, response.Body, limitBytes))
+		err = receive(response.Body)
 	}
 	if err != nil && ctx.Err() != nil {
-		return nil, fmt.Errorf("request %s to %s: %w", request.Path, address, context.Cause(ctx))
+		return fmt.Errorf("request %s to %s: %w", request.Path, address, context.Cause(ctx))
 	}
-	return body, err
+	return err
 }
 
 // connect returns a stream that is closed when ctx ends, unless release was called before.
