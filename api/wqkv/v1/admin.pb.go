@@ -848,7 +848,13 @@ type ShardStatus struct {
 	LastIndex uint64 `protobuf:"varint,25,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	Halted    bool   `protobuf:"varint,26,opt,name=halted,proto3" json:"halted,omitempty"`
 	// Like serving, but also true while restoring. Nodes up to commit 6a4e5e2 omit it.
-	LeadsQuorum   bool `protobuf:"varint,27,opt,name=leads_quorum,json=leadsQuorum,proto3" json:"leads_quorum,omitempty"`
+	LeadsQuorum bool `protobuf:"varint,27,opt,name=leads_quorum,json=leadsQuorum,proto3" json:"leads_quorum,omitempty"`
+	// Absent if every figure is zero.
+	Archive *ArchiveStatus `protobuf:"bytes,28,opt,name=archive,proto3" json:"archive,omitempty"`
+	// On the leader: an archive file is on fewer replicas than it should be.
+	LacksArchiveCopies bool `protobuf:"varint,29,opt,name=lacks_archive_copies,json=lacksArchiveCopies,proto3" json:"lacks_archive_copies,omitempty"`
+	// On the leader: the reason for which the shard refuses new data.
+	ResourceLimit string `protobuf:"bytes,30,opt,name=resource_limit,json=resourceLimit,proto3" json:"resource_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1070,6 +1076,27 @@ func (x *ShardStatus) GetLeadsQuorum() bool {
 		return x.LeadsQuorum
 	}
 	return false
+}
+
+func (x *ShardStatus) GetArchive() *ArchiveStatus {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetLacksArchiveCopies() bool {
+	if x != nil {
+		return x.LacksArchiveCopies
+	}
+	return false
+}
+
+func (x *ShardStatus) GetResourceLimit() string {
+	if x != nil {
+		return x.ResourceLimit
+	}
+	return ""
 }
 
 type PeerHealth struct {
@@ -1405,8 +1432,13 @@ type NodeStatus struct {
 	// Since the node's start, a peer has not yet returned the last flush that it witnessed.
 	AwaitsWitnesses bool          `protobuf:"varint,25,opt,name=awaits_witnesses,json=awaitsWitnesses,proto3" json:"awaits_witnesses,omitempty"`
 	OldForms        []*OldFormUse `protobuf:"bytes,40,rep,name=old_forms,json=oldForms,proto3" json:"old_forms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sum over the node's replicas. Absent if every figure is zero.
+	Archive *ArchiveStatus `protobuf:"bytes,41,opt,name=archive,proto3" json:"archive,omitempty"`
+	// At most 100.
+	UnavailableFiles []*UnavailableFile `protobuf:"bytes,42,rep,name=unavailable_files,json=unavailableFiles,proto3" json:"unavailable_files,omitempty"`
+	Disk             *DiskForecast      `protobuf:"bytes,43,opt,name=disk,proto3" json:"disk,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1579,6 +1611,27 @@ func (x *NodeStatus) GetOldForms() []*OldFormUse {
 	return nil
 }
 
+func (x *NodeStatus) GetArchive() *ArchiveStatus {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetUnavailableFiles() []*UnavailableFile {
+	if x != nil {
+		return x.UnavailableFiles
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetDisk() *DiskForecast {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
 type GetClusterStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also return each shard's vote table.
@@ -1683,8 +1736,11 @@ type NodeSummary struct {
 	Suppressions []*Suppression `protobuf:"bytes,30,rep,name=suppressions,proto3" json:"suppressions,omitempty"`
 	// The process at the node's address has an empty or copied data directory, and waits for AddNodes.
 	AwaitsAdmission bool `protobuf:"varint,40,opt,name=awaits_admission,json=awaitsAdmission,proto3" json:"awaits_admission,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in NodeStatus. Absent if the node did not answer.
+	Archive       *ArchiveStatus `protobuf:"bytes,41,opt,name=archive,proto3" json:"archive,omitempty"`
+	Disk          *DiskForecast  `protobuf:"bytes,42,opt,name=disk,proto3" json:"disk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeSummary) Reset() {
@@ -1934,6 +1990,20 @@ func (x *NodeSummary) GetAwaitsAdmission() bool {
 	return false
 }
 
+func (x *NodeSummary) GetArchive() *ArchiveStatus {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+func (x *NodeSummary) GetDisk() *DiskForecast {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
 type ClusterStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	ClusterName string                 `protobuf:"bytes,1,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
@@ -1978,9 +2048,17 @@ type ClusterStatus struct {
 	// The sum over the nodes that answered. Empty at api_version 5.
 	OldForms []*OldFormUse `protobuf:"bytes,41,rep,name=old_forms,json=oldForms,proto3" json:"old_forms,omitempty"`
 	// The setting of that name.
-	ReadOnly      bool `protobuf:"varint,42,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReadOnly bool `protobuf:"varint,42,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	// The sum over the shards that serve, so it counts one copy of each file. Absent if every figure is zero.
+	Archive *ArchiveStatus `protobuf:"bytes,43,opt,name=archive,proto3" json:"archive,omitempty"`
+	// Shards with an archive file that is on fewer replicas than it should be.
+	ShardsLackingCopies []uint32 `protobuf:"varint,44,rep,packed,name=shards_lacking_copies,json=shardsLackingCopies,proto3" json:"shards_lacking_copies,omitempty"`
+	// By shard and name. Each node contributes at most 100.
+	UnavailableFiles []*UnavailableFile `protobuf:"bytes,45,rep,name=unavailable_files,json=unavailableFiles,proto3" json:"unavailable_files,omitempty"`
+	// Shards that serve, but refuse new data at a memory or disk limit.
+	ShardsRefusingData []uint32 `protobuf:"varint,46,rep,packed,name=shards_refusing_data,json=shardsRefusingData,proto3" json:"shards_refusing_data,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -2172,6 +2250,34 @@ func (x *ClusterStatus) GetReadOnly() bool {
 		return x.ReadOnly
 	}
 	return false
+}
+
+func (x *ClusterStatus) GetArchive() *ArchiveStatus {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetShardsLackingCopies() []uint32 {
+	if x != nil {
+		return x.ShardsLackingCopies
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetUnavailableFiles() []*UnavailableFile {
+	if x != nil {
+		return x.UnavailableFiles
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetShardsRefusingData() []uint32 {
+	if x != nil {
+		return x.ShardsRefusingData
+	}
+	return nil
 }
 
 type ShowShardRequest struct {
@@ -3645,7 +3751,7 @@ var File_wqkv_v1_admin_proto protoreflect.FileDescriptor
 
 const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13wqkv/v1/admin.proto\x12\awqkv.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x10wqkv/v1/kv.proto\x1a\x18wqkv/v1/monitoring.proto\"\xbe\x03\n" +
+	"\x13wqkv/v1/admin.proto\x12\awqkv.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x15wqkv/v1/archive.proto\x1a\x10wqkv/v1/kv.proto\x1a\x18wqkv/v1/monitoring.proto\"\xbe\x03\n" +
 	"\x0fClusterSettings\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -3719,7 +3825,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"2\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05votes\x18\x02 \x01(\rR\x05votes\"\x8b\a\n" +
+	"\x05votes\x18\x02 \x01(\rR\x05votes\"\x96\b\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -3753,7 +3859,10 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x19 \x01(\x04R\tlastIndex\x12\x16\n" +
 	"\x06halted\x18\x1a \x01(\bR\x06halted\x12!\n" +
-	"\fleads_quorum\x18\x1b \x01(\bR\vleadsQuorum\"\xff\x01\n" +
+	"\fleads_quorum\x18\x1b \x01(\bR\vleadsQuorum\x120\n" +
+	"\aarchive\x18\x1c \x01(\v2\x16.wqkv.v1.ArchiveStatusR\aarchive\x120\n" +
+	"\x14lacks_archive_copies\x18\x1d \x01(\bR\x12lacksArchiveCopies\x12%\n" +
+	"\x0eresource_limit\x18\x1e \x01(\tR\rresourceLimit\"\xff\x01\n" +
 	"\n" +
 	"PeerHealth\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -3777,7 +3886,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fleaders_only\x18\x02 \x01(\bR\vleadersOnly\x12\x1f\n" +
 	"\vevent_limit\x18\x03 \x01(\rR\n" +
-	"eventLimit\"\x98\a\n" +
+	"eventLimit\"\xbc\b\n" +
 	"\n" +
 	"NodeStatus\x12%\n" +
 	"\x04info\x18\x01 \x01(\v2\x11.wqkv.v1.NodeInfoR\x04info\x12,\n" +
@@ -3802,13 +3911,16 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\fsuppressions\x18\x11 \x03(\v2\x14.wqkv.v1.SuppressionR\fsuppressions\x129\n" +
 	"\rblocked_moves\x18\x12 \x03(\v2\x14.wqkv.v1.BlockedMoveR\fblockedMoves\x12)\n" +
 	"\x10awaits_witnesses\x18\x19 \x01(\bR\x0fawaitsWitnesses\x120\n" +
-	"\told_forms\x18( \x03(\v2\x13.wqkv.v1.OldFormUseR\boldForms\x1a;\n" +
+	"\told_forms\x18( \x03(\v2\x13.wqkv.v1.OldFormUseR\boldForms\x120\n" +
+	"\aarchive\x18) \x01(\v2\x16.wqkv.v1.ArchiveStatusR\aarchive\x12E\n" +
+	"\x11unavailable_files\x18* \x03(\v2\x18.wqkv.v1.UnavailableFileR\x10unavailableFiles\x12)\n" +
+	"\x04disk\x18+ \x01(\v2\x15.wqkv.v1.DiskForecastR\x04disk\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"g\n" +
 	"\x17GetClusterStatusRequest\x12%\n" +
 	"\x0einclude_shards\x18\x01 \x01(\bR\rincludeShards\x12%\n" +
-	"\x0einclude_events\x18\x02 \x01(\bR\rincludeEvents\"\x9e\b\n" +
+	"\x0einclude_events\x18\x02 \x01(\bR\rincludeEvents\"\xfb\b\n" +
 	"\vNodeSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3844,7 +3956,9 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x04load\x18\x1c \x01(\v2\r.wqkv.v1.LoadR\x04load\x12+\n" +
 	"\x11probation_seconds\x18\x1d \x01(\x01R\x10probationSeconds\x128\n" +
 	"\fsuppressions\x18\x1e \x03(\v2\x14.wqkv.v1.SuppressionR\fsuppressions\x12)\n" +
-	"\x10awaits_admission\x18( \x01(\bR\x0fawaitsAdmission\"\xdc\a\n" +
+	"\x10awaits_admission\x18( \x01(\bR\x0fawaitsAdmission\x120\n" +
+	"\aarchive\x18) \x01(\v2\x16.wqkv.v1.ArchiveStatusR\aarchive\x12)\n" +
+	"\x04disk\x18* \x01(\v2\x15.wqkv.v1.DiskForecastR\x04disk\"\xbb\t\n" +
 	"\rClusterStatus\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x1d\n" +
 	"\n" +
@@ -3872,7 +3986,11 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\vapi_version\x18( \x01(\rR\n" +
 	"apiVersion\x120\n" +
 	"\told_forms\x18) \x03(\v2\x13.wqkv.v1.OldFormUseR\boldForms\x12\x1b\n" +
-	"\tread_only\x18* \x01(\bR\breadOnly\"^\n" +
+	"\tread_only\x18* \x01(\bR\breadOnly\x120\n" +
+	"\aarchive\x18+ \x01(\v2\x16.wqkv.v1.ArchiveStatusR\aarchive\x122\n" +
+	"\x15shards_lacking_copies\x18, \x03(\rR\x13shardsLackingCopies\x12E\n" +
+	"\x11unavailable_files\x18- \x03(\v2\x18.wqkv.v1.UnavailableFileR\x10unavailableFiles\x120\n" +
+	"\x14shards_refusing_data\x18. \x03(\rR\x12shardsRefusingData\"^\n" +
 	"\x10ShowShardRequest\x12\x12\n" +
 	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x12\x16\n" +
 	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x12\x14\n" +
@@ -4070,8 +4188,11 @@ var file_wqkv_v1_admin_proto_goTypes = []any{
 	nil,                             // 46: wqkv.v1.SetFaultRequest.LinkDelaysEntry
 	nil,                             // 47: wqkv.v1.InstallMapRequest.AddressHintsEntry
 	(*durationpb.Duration)(nil),     // 48: google.protobuf.Duration
-	(*Load)(nil),                    // 49: wqkv.v1.Load
-	(*Event)(nil),                   // 50: wqkv.v1.Event
+	(*ArchiveStatus)(nil),           // 49: wqkv.v1.ArchiveStatus
+	(*Load)(nil),                    // 50: wqkv.v1.Load
+	(*Event)(nil),                   // 51: wqkv.v1.Event
+	(*UnavailableFile)(nil),         // 52: wqkv.v1.UnavailableFile
+	(*DiskForecast)(nil),            // 53: wqkv.v1.DiskForecast
 }
 var file_wqkv_v1_admin_proto_depIdxs = []int32{
 	48, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
@@ -4085,79 +4206,87 @@ var file_wqkv_v1_admin_proto_depIdxs = []int32{
 	10, // 8: wqkv.v1.ShardStatus.members:type_name -> wqkv.v1.Member
 	10, // 9: wqkv.v1.ShardStatus.previous_members:type_name -> wqkv.v1.Member
 	42, // 10: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
-	7,  // 11: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
-	11, // 12: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
-	12, // 13: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
-	45, // 14: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
-	49, // 15: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
-	50, // 16: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
-	13, // 17: wqkv.v1.NodeStatus.suppressions:type_name -> wqkv.v1.Suppression
-	14, // 18: wqkv.v1.NodeStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
-	5,  // 19: wqkv.v1.NodeStatus.old_forms:type_name -> wqkv.v1.OldFormUse
-	49, // 20: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
-	13, // 21: wqkv.v1.NodeSummary.suppressions:type_name -> wqkv.v1.Suppression
-	0,  // 22: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
-	18, // 23: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
-	11, // 24: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
-	49, // 25: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
-	50, // 26: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
-	42, // 27: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
-	14, // 28: wqkv.v1.ClusterStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
-	5,  // 29: wqkv.v1.ClusterStatus.old_forms:type_name -> wqkv.v1.OldFormUse
-	10, // 30: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
-	48, // 31: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
-	48, // 32: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
-	46, // 33: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	30, // 34: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
-	30, // 35: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
-	48, // 36: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
-	48, // 37: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
-	33, // 38: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
-	47, // 39: wqkv.v1.InstallMapRequest.address_hints:type_name -> wqkv.v1.InstallMapRequest.AddressHintsEntry
-	48, // 40: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
-	6,  // 41: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
-	8,  // 42: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
-	15, // 43: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
-	17, // 44: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
-	20, // 45: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
-	21, // 46: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
-	22, // 47: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
-	23, // 48: wqkv.v1.Admin.AdmitNode:input_type -> wqkv.v1.AdmitNodeRequest
-	25, // 49: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
-	26, // 50: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
-	27, // 51: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
-	1,  // 52: wqkv.v1.Admin.GetSettings:input_type -> wqkv.v1.GetSettingsRequest
-	2,  // 53: wqkv.v1.Admin.SetSettings:input_type -> wqkv.v1.SetSettingsRequest
-	29, // 54: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
-	32, // 55: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
-	35, // 56: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
-	37, // 57: wqkv.v1.Admin.GrantTrust:input_type -> wqkv.v1.GrantTrustRequest
-	38, // 58: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
-	40, // 59: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
-	7,  // 60: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
-	9,  // 61: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
-	16, // 62: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
-	19, // 63: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
-	11, // 64: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
-	11, // 65: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
-	28, // 66: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
-	24, // 67: wqkv.v1.Admin.AdmitNode:output_type -> wqkv.v1.AdmitNodeResponse
-	28, // 68: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
-	28, // 69: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
-	28, // 70: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
-	4,  // 71: wqkv.v1.Admin.GetSettings:output_type -> wqkv.v1.SettingList
-	4,  // 72: wqkv.v1.Admin.SetSettings:output_type -> wqkv.v1.SettingList
-	31, // 73: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
-	34, // 74: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
-	36, // 75: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
-	39, // 76: wqkv.v1.Admin.GrantTrust:output_type -> wqkv.v1.TrustDisksResponse
-	39, // 77: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
-	41, // 78: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
-	60, // [60:79] is the sub-list for method output_type
-	41, // [41:60] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	49, // 11: wqkv.v1.ShardStatus.archive:type_name -> wqkv.v1.ArchiveStatus
+	7,  // 12: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
+	11, // 13: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
+	12, // 14: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
+	45, // 15: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
+	50, // 16: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
+	51, // 17: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
+	13, // 18: wqkv.v1.NodeStatus.suppressions:type_name -> wqkv.v1.Suppression
+	14, // 19: wqkv.v1.NodeStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
+	5,  // 20: wqkv.v1.NodeStatus.old_forms:type_name -> wqkv.v1.OldFormUse
+	49, // 21: wqkv.v1.NodeStatus.archive:type_name -> wqkv.v1.ArchiveStatus
+	52, // 22: wqkv.v1.NodeStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
+	53, // 23: wqkv.v1.NodeStatus.disk:type_name -> wqkv.v1.DiskForecast
+	50, // 24: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
+	13, // 25: wqkv.v1.NodeSummary.suppressions:type_name -> wqkv.v1.Suppression
+	49, // 26: wqkv.v1.NodeSummary.archive:type_name -> wqkv.v1.ArchiveStatus
+	53, // 27: wqkv.v1.NodeSummary.disk:type_name -> wqkv.v1.DiskForecast
+	0,  // 28: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
+	18, // 29: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
+	11, // 30: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
+	50, // 31: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
+	51, // 32: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
+	42, // 33: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	14, // 34: wqkv.v1.ClusterStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
+	5,  // 35: wqkv.v1.ClusterStatus.old_forms:type_name -> wqkv.v1.OldFormUse
+	49, // 36: wqkv.v1.ClusterStatus.archive:type_name -> wqkv.v1.ArchiveStatus
+	52, // 37: wqkv.v1.ClusterStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
+	10, // 38: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
+	48, // 39: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
+	48, // 40: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
+	46, // 41: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	30, // 42: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
+	30, // 43: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
+	48, // 44: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
+	48, // 45: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
+	33, // 46: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
+	47, // 47: wqkv.v1.InstallMapRequest.address_hints:type_name -> wqkv.v1.InstallMapRequest.AddressHintsEntry
+	48, // 48: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
+	6,  // 49: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
+	8,  // 50: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
+	15, // 51: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
+	17, // 52: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
+	20, // 53: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
+	21, // 54: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
+	22, // 55: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
+	23, // 56: wqkv.v1.Admin.AdmitNode:input_type -> wqkv.v1.AdmitNodeRequest
+	25, // 57: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
+	26, // 58: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
+	27, // 59: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
+	1,  // 60: wqkv.v1.Admin.GetSettings:input_type -> wqkv.v1.GetSettingsRequest
+	2,  // 61: wqkv.v1.Admin.SetSettings:input_type -> wqkv.v1.SetSettingsRequest
+	29, // 62: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
+	32, // 63: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
+	35, // 64: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
+	37, // 65: wqkv.v1.Admin.GrantTrust:input_type -> wqkv.v1.GrantTrustRequest
+	38, // 66: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
+	40, // 67: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
+	7,  // 68: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
+	9,  // 69: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
+	16, // 70: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
+	19, // 71: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
+	11, // 72: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
+	11, // 73: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
+	28, // 74: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
+	24, // 75: wqkv.v1.Admin.AdmitNode:output_type -> wqkv.v1.AdmitNodeResponse
+	28, // 76: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
+	28, // 77: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
+	28, // 78: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
+	4,  // 79: wqkv.v1.Admin.GetSettings:output_type -> wqkv.v1.SettingList
+	4,  // 80: wqkv.v1.Admin.SetSettings:output_type -> wqkv.v1.SettingList
+	31, // 81: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
+	34, // 82: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
+	36, // 83: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
+	39, // 84: wqkv.v1.Admin.GrantTrust:output_type -> wqkv.v1.TrustDisksResponse
+	39, // 85: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
+	41, // 86: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
+	68, // [68:87] is the sub-list for method output_type
+	49, // [49:68] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_admin_proto_init() }
@@ -4165,6 +4294,7 @@ func file_wqkv_v1_admin_proto_init() {
 	if File_wqkv_v1_admin_proto != nil {
 		return
 	}
+	file_wqkv_v1_archive_proto_init()
 	file_wqkv_v1_kv_proto_init()
 	file_wqkv_v1_monitoring_proto_init()
 	file_wqkv_v1_admin_proto_msgTypes[20].OneofWrappers = []any{

@@ -30,8 +30,9 @@ const (
 type FreeSpace struct{ MemoryBytes, DiskBytes int64 }
 
 type shardLimits struct {
-	// freeSpace is nil until the driver has measured it.
-	freeSpace *FreeSpace
+	// freeSpace is valid once isMeasured.
+	freeSpace  FreeSpace
+	isMeasured bool
 	// oversized lists the shards that this node has no more room for.
 	oversized []quorum.ShardID
 	// named lists the shards that this node or a peer found oversized at the last update.
@@ -39,11 +40,14 @@ type shardLimits struct {
 }
 
 // SetFreeSpace reports a measurement. It takes effect within maintenanceInterval.
-func (e *Engine) SetFreeSpace(space FreeSpace) { e.shardLimits.freeSpace = &space }
+func (e *Engine) SetFreeSpace(space FreeSpace) {
+	e.shardLimits.freeSpace = space
+	e.shardLimits.isMeasured = true
+}
 
 func (e *Engine) updateShardLimits() {
 	limits := &e.shardLimits
-	if limits.freeSpace != nil {
+	if limits.isMeasured {
 		byMemory := e.findOversizedShards(limits.freeSpace.MemoryBytes, memoryMarginDivisor, (*hostedShard).EstimateDataBytes)
 		byDisk := e.findOversizedShards(limits.freeSpace.DiskBytes, diskMarginDivisor, (*hostedShard).estimateDiskBytes)
 		oversized := mergeShardLists(byMemory, byDisk)
@@ -61,8 +65,6 @@ func (e *Engine) updateShardLimits() {
 		}
 	}
 }
-
-func (h *hostedShard) estimateDiskBytes() int64 { return h.EstimateDataBytes() }
 
 func (e *Engine) findOversizedShards(freeBytes, marginDivisor int64, measureBytes func(*hostedShard) int64) (oversized []quorum.ShardID) {
 	// This spares a node with room the sorting.

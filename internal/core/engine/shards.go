@@ -18,6 +18,8 @@ type hostedShard struct {
 	*shard.Shard
 	observed                             observedShard
 	isDirty, isFastTicked, isFlushWaiter bool
+	// sampledDiskBytes is the size at the last SampleDiskUsage, or 0 if the replica was not current then.
+	sampledDiskBytes int64
 	planningState
 	tickState
 }

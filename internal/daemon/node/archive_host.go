@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -32,7 +33,9 @@ type archiveHost struct {
 	readJobs, sends *semaphore.Weighted
 	// progressTimeout ends a fetch that receives nothing.
 	progressTimeout time.Duration
-	errors          logLimiter
+	// listedBytes is the size of the files that the node's replicas should have. The event loop sets it.
+	listedBytes           atomic.Int64
+	errors, damageReports logLimiter
 }
 
 func fitArchiveOptions(options filesync.Options, memoryLimitBytes int64) filesync.Options {

@@ -17,7 +17,7 @@ func (l *eventLoop) WriteBacklog(shard quorum.ShardID, id uint64, entries []byte
 	n := l.node
 	n.startTask(func() {
 		freeBytes, err := n.store.FreeBytes()
-		if err == nil && freeBytes-backlogDiskMarginBytes < n.config.MinFreeDiskBytes {
+		if err == nil && freeBytes-backlogDiskMarginBytes < n.GetDiskLimitBytes() {
 			err = fmt.Errorf("%w: %d MiB are free", storage.ErrDiskFull, freeBytes>>20)
 		} else {
 			_, err = n.store.WriteCheckpoint(id, bytes.NewReader(entries))

@@ -84,5 +84,9 @@ func (l *eventLoop) reportUsage() {
 	usage.busyShare += (float64(threadTime-usage.threadTime)/float64(elapsed) - usage.busyShare) / 2
 	usage.sampledAt, usage.threadTime = l.iterationTime, threadTime
 	busyShare := max(usage.busyShare, l.processUsage.usedCores/float64(runtime.GOMAXPROCS(0)), l.machineUsage.busyShare)
-	l.engine.SetResources(uint8(100*min(busyShare, 1)), uint64(max(l.node.stateCopies.freeBytes.Load(), 0)))
+	l.engine.SetResources(uint8(100*min(busyShare, 1)), uint64(l.node.getFreeBytes()))
+	space := l.node.freeSpace.Load()
+	if space != nil {
+		l.engine.SetFreeSpace(*space)
+	}
 }

@@ -42,7 +42,7 @@ func (n *Node) resizeDiskReserve() {
 
 // releaseSpareSegments lets a node resume whose own log has taken it below MinFreeDiskBytes.
 func (n *Node) releaseSpareSegments() {
-	if n.stateCopies.freeBytes.Load() == 0 {
+	if n.getFreeBytes() == 0 {
 		if err := n.store.ReleaseSpareSegments(); err != nil && n.diskErrors.allowEntry() {
 			n.logger.Warn("cannot delete spare log segments", "error", err)
 		}

@@ -10,7 +10,7 @@ import (
 	"bunting.example/wqkv/internal/core/event"
 )
 
-// observeInterval is the period at which events are logged and the load is sampled.
+// observeInterval is the period at which events are logged and the load and the disk usage are sampled.
 const observeInterval = time.Second
 
 // eventLevels lists the kinds that are logged above the info level.
@@ -32,6 +32,7 @@ func (n *Node) observeEngine() {
 		_ = n.runOnLoop(context.WithoutCancel(n.ctx), func(e *engine.Engine) {
 			summaries, droppedCount = e.GetEvents().TakeClosed(false)
 			n.sampleLoad()
+			n.sampleDiskUsage(e)
 		})
 		n.logEvents(summaries, droppedCount)
 	}

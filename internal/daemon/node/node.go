@@ -88,6 +88,10 @@ type Node struct {
 	traffic     trafficCounters
 	oldForms    oldapi.Gate
 	statusLimit *semaphore.Weighted
+	// freeSpace is the last measurement of watchResources, or nil.
+	freeSpace atomic.Pointer[engine.FreeSpace]
+	// growth belongs to the event loop.
+	growth growthWindow
 	// loadSamples belongs to the event loop. It contains the latest totals, oldest first.
 	loadSamples []RecentLoad
 	// hasLogDamage is true from the replay of a damaged log until the recovery from it.
@@ -207,6 +211,8 @@ func (n *Node) start() error {
 	n.startTask(n.observeEngine)
 	n.startTask(n.watchFiles)
 	n.startTask(n.scrubFiles)
+	n.startTask(n.scrubArchive)
+	n.startTask(n.watchArchiveDirectory)
 	return nil
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -28,6 +29,9 @@ const (
 	// hysteresisPercent keeps a node at a limit from switching at every check.
 	hysteresisPercent      = 5
 	maxDiskHysteresisBytes = 64 << 20
+	// The merge of one shard needs up to oneShardMergeBytes, and those of many shards a part of their size.
+	oneShardMergeBytes  = 256 << 20
+	mergeReserveDivisor = 64
 	// minFreeInodes leaves a limited node the files for its log segments and checkpoints, so that deletes continue.
 	minFreeInodes   = 64
 	inodeHysteresis = 16
@@ -77,8 +81,8 @@ func (n *Node) watchResources() {
 		if target := computeGCPercent(liveBytes); os.Getenv("GOGC") == "" && 4*max(target-gcPercent, gcPercent-target) > target {
 			debug.SetGCPercent(int(target))
 		}
-		freeBytes, message := n.measureFreeBytes(liveBytes, wasLimited)
-		n.stateCopies.freeBytes.Store(freeBytes)
+		space, message := n.measureFreeSpace(liveBytes, wasLimited)
+		n.freeSpace.Store(&space)
 		if isLimited := message != ""; isLimited != wasLimited {
 			wasLimited = isLimited
 			n.logger.Warn("resource limit changed", "refusing_new_data", isLimited, "reason", message)
@@ -95,31 +99,52 @@ func computeGCPercent(liveBytes int64) int64 {
 	return min(max(100*gcHeadroomBytes/max(liveBytes, 1), minGCPercent), maxGCPercent)
 }
 
-// measureFreeBytes returns the data that the node can add, and the reason to refuse new data, or "".
-func (n *Node) measureFreeBytes(liveBytes int64, wasLimited bool) (freeBytes int64, limitMessage string) {
-	maxLiveBytes, minFreeBytes := n.config.MemoryLimitBytes/100*maxLiveHeapPercent, n.config.MinFreeDiskBytes
+// measureFreeSpace returns the data that the node can add, and the reason to refuse new data, or "".
+func (n *Node) measureFreeSpace(liveBytes int64, wasLimited bool) (space engine.FreeSpace, limitMessage string) {
+	maxLiveBytes := n.config.MemoryLimitBytes / 100 * maxLiveHeapPercent
+	minFreeBytes := n.GetDiskLimitBytes()
 	minInodeCount := uint64(minFreeInodes)
 	if wasLimited {
 		minInodeCount += inodeHysteresis
 		maxLiveBytes -= maxLiveBytes / 100 * hysteresisPercent
 		minFreeBytes += min(minFreeBytes/100*hysteresisPercent, maxDiskHysteresisBytes)
 	}
-	if liveBytes > maxLiveBytes {
-		return 0, fmt.Sprintf("node %s uses %d MiB of memory, near its limit of %d MiB", n.config.Name, liveBytes>>20, n.config.MemoryLimitBytes>>20)
+	space = engine.FreeSpace{MemoryBytes: max(maxLiveBytes-liveBytes, 0), DiskBytes: math.MaxInt64}
+	freeDiskBytes, diskErr := n.store.FreeBytes()
+	if diskErr == nil {
+		space.DiskBytes = max(freeDiskBytes-minFreeBytes, 0)
+	} else if n.diskErrors.allowEntry() {
+		n.logger.Warn("cannot read the free disk space", "error", diskErr)
 	}
-	freeDiskBytes, err := n.store.FreeBytes()
-	if err != nil && n.diskErrors.allowEntry() {
-		n.logger.Warn("cannot read the free disk space", "error", err)
+	inodeCount, inodeErr := n.store.CountFreeInodes()
+	switch {
+	case liveBytes > maxLiveBytes:
+		limitMessage = fmt.Sprintf("node %s uses %d MiB of memory, near its limit of %d MiB", n.config.Name, liveBytes>>20, n.config.MemoryLimitBytes>>20)
+	case diskErr == nil && freeDiskBytes < minFreeBytes:
+		limitMessage = fmt.Sprintf("node %s has %d MiB of free disk space, below its minimum of %d MiB", n.config.Name, freeDiskBytes>>20, n.GetDiskLimitBytes()>>20)
+	case inodeErr == nil && inodeCount < minInodeCount:
+		space.DiskBytes = 0
+		limitMessage = fmt.Sprintf("node %s has %d free inodes on its disk, below its minimum of %d", n.config.Name, inodeCount, minInodeCount)
 	}
-	if err != nil {
-		return maxLiveBytes - liveBytes, ""
+	return space, limitMessage
+}
+
+// GetDiskLimitBytes returns the free disk space below which the node refuses new data. Archive files can still use
+// the part above MinFreeDiskBytes, so that the merges in progress end, and free the space of their inputs.
+func (n *Node) GetDiskLimitBytes() int64 {
+	return n.config.MinFreeDiskBytes + computeMergeReserve(n.archive.listedBytes.Load())
+}
+
+// computeMergeReserve exceeds the temporary space of the merges, which journal/archive-files.md gives.
+func computeMergeReserve(archiveBytes int64) (sizeBytes int64) {
+	return max(min(archiveBytes, oneShardMergeBytes), archiveBytes/mergeReserveDivisor)
+}
+
+// getFreeBytes returns what the node can add before it refuses new data, or 0 before the first measurement.
+func (n *Node) getFreeBytes() int64 {
+	space := n.freeSpace.Load()
+	if space == nil {
+		return 0
 	}
-	if freeDiskBytes < minFreeBytes {
-		return 0, fmt.Sprintf("node %s has %d MiB of free disk space, below its minimum of %d MiB", n.config.Name, freeDiskBytes>>20, n.config.MinFreeDiskBytes>>20)
-	}
-	inodeCount, err := n.store.CountFreeInodes()
-	if err == nil && inodeCount < minInodeCount {
-		return 0, fmt.Sprintf("node %s has %d free inodes on its disk, below its minimum of %d", n.config.Name, inodeCount, minInodeCount)
-	}
-	return min(maxLiveBytes-liveBytes, freeDiskBytes-minFreeBytes), ""
+	return min(space.MemoryBytes, space.DiskBytes)
 }

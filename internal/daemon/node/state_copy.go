@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -42,8 +41,6 @@ var errStateCopyStalled = fmt.Errorf("state copy send made no progress for %s", 
 type stateCopyLimits struct {
 	bandwidth *rate.Limiter
 	receives  *semaphore.Weighted
-	// freeBytes is what the node can add before it refuses new data.
-	freeBytes atomic.Int64
 	// progressTimeout ends a state copy in which neither side advances.
 	progressTimeout time.Duration
 }

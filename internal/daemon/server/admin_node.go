@@ -102,6 +102,9 @@ func (s *server) GetNodeStatus(ctx context.Context, request *connect.Request[wqk
 	for _, blocked := range status.BlockedMoves {
 		response.BlockedMoves = append(response.BlockedMoves, &wqkvv1.BlockedMove{Node: s.getNodeName(blocked.Node), Reason: blocked.Reason, Shards: []uint32{uint32(blocked.Shard)}})
 	}
+	if err := s.addArchiveStatus(ctx, response, status.Shards); err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
 	if err := s.addActivity(ctx, response, int(request.Msg.EventLimit)); err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}

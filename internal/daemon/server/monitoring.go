@@ -29,6 +29,9 @@ func (s *server) readMetricsState(ctx context.Context) (state *metrics.NodeState
 	}
 	state.FreeDiskBytes, state.HasFlushMarker = s.node.GetFreeDiskBytes(), s.node.HasFlushMarker()
 	state.MemoryLimitBytes, state.MinFreeDiskBytes = s.node.GetResourceLimits()
+	if state.Forecast, err = s.node.GetDiskForecast(ctx); err != nil {
+		return nil, err
+	}
 	if clusterMap := s.node.ClusterMap(); clusterMap != nil {
 		state.MapVersion, state.ShardCount = clusterMap.Version, len(clusterMap.Shards)
 		state.ProtocolVersion = clusterMap.ProtocolVersion

@@ -83,6 +83,7 @@ func summarizeNode(report Report, verdicts []*wqkvv1.PeerHealth) *wqkvv1.NodeSum
 		RecoveringCount: status.GetRecoveringCount(), LostStateCount: status.GetLostStateCount(),
 		HaltedCount: status.GetHaltedCount(), HaltReason: status.GetHaltReason(), AwaitedVoters: status.GetAwaitedVoters(),
 		DiskError: status.GetDiskError(), ResourceLimit: status.GetResourceLimit(), MapVersion: status.GetInfo().GetMapVersion(), Load: status.GetLoad(),
+		Archive: status.GetArchive(), Disk: status.GetDisk(),
 	}
 	if info := status.GetInfo(); info != nil {
 		summary.BinaryVersion, summary.MaxProtocolVersion = info.BinaryVersion, info.MaxProtocolVersion
@@ -133,7 +134,7 @@ func DescribeNode(node *wqkvv1.NodeSummary) string {
 	if node.State != placement.Active.String() {
 		notes = slices.Insert(notes, 0, node.State)
 	}
-	notes = slices.Concat(notes, describeSuppressions(node), describeRecovery(node), []string{node.HaltReason})
+	notes = slices.Concat(notes, describeSuppressions(node), describeRecovery(node), describeDisk(node), []string{node.HaltReason})
 	return strings.Join(slices.DeleteFunc(notes, func(note string) bool { return note == "" }), "; ")
 }
 

@@ -44,12 +44,14 @@ func (v *View) Summarize(includeShards bool) *wqkvv1.ClusterStatus {
 			summary.Payments = sumPayments(summary.Payments, status.Payments)
 			summary.KeyCountIsPartial = summary.KeyCountIsPartial || !status.Serving
 		}
+		addShardArchive(summary, status)
 		nodes.countAssignments(status)
 		if includeShards {
 			summary.Shards = append(summary.Shards, status)
 		}
 	}
 	summary.BlockedMoves = v.mergeBlockedMoves(summary.ShardsMoving)
+	summary.UnavailableFiles = v.mergeUnavailableFiles()
 	summary.AllShardsServing = len(summary.ShardsNotServing) == 0
 	for index, report := range v.reports {
 		if node := summary.Nodes[index]; report.Error == nil {

@@ -33,6 +33,7 @@ type NodeState struct {
 	BelowMarginCount    int
 	MemoryLimitBytes    int64
 	FreeDiskBytes       int64
+	Forecast            node.DiskForecast
 	HasFlushMarker      bool
 	MinFreeDiskBytes    int64
 	IsReady             bool
@@ -71,6 +72,7 @@ func (s *NodeState) Collect(output chan<- prometheus.Metric) {
 	s.collectShards(output)
 	s.collectRecovery(output)
 	s.collectPayments(output)
+	s.collectArchive(output)
 	s.collectPeers(output)
 	s.collectResources(output)
 	emitter(output).collectPort(s.IsReady, s.Buffers, s.DroppedLogLineCount)

@@ -37,8 +37,10 @@ var (
 		"hasOuterSpace":      hasOuterSpace,
 		"formatRate":         formatRate,
 		"formatLatency":      formatLatency,
-		"formatLeaderCount":  clusterstatus.FormatLeaderCount,
-		"formatCount":        func(count uint64) string { return humanize.Comma(int64(count)) },
+		"formatBytes":        humanize.IBytes, "formatArchiveSize": clusterstatus.FormatArchiveSize,
+		"formatTimeUntilFull": clusterstatus.FormatTimeUntilFull, "formatLastWrite": clusterstatus.FormatLastWrite,
+		"formatLeaderCount": clusterstatus.FormatLeaderCount,
+		"formatCount":       func(count uint64) string { return humanize.Comma(int64(count)) },
 	}).Parse(pageSource))
 
 	contentSecurityPolicy = "default-src 'none'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'; img-src data:; connect-src 'self'; " +

@@ -92,10 +92,11 @@ func buildView(observed observation, now time.Time, selected selection) *cluster
 	slices.SortFunc(status.Nodes, clusterstatus.CompareNames)
 	view := &clusterView{
 		ClusterStatus: status, CountByHealth: map[string]int{}, MaxVotes: 1, Selected: selected, Events: listEvents(status.Events, now, selected),
-		FaultyNodes: clusterstatus.DescribeFaultyNodes(status), Warnings: clusterstatus.ListLoadWarnings(status), Caveats: clusterstatus.ListCaveats(status),
+		FaultyNodes: clusterstatus.DescribeFaultyNodes(status), Caveats: clusterstatus.ListCaveats(status),
+		Warnings:      append(clusterstatus.ListLoadWarnings(status), clusterstatus.ListStorageWarnings(status)...),
 		StoppedShards: observed.stoppedShards, healthByNode: map[string]string{},
 	}
-	if len(view.StoppedShards) > 0 {
+	if len(view.StoppedShards)+len(status.ShardsRefusingData)+len(status.UnavailableFiles) > 0 {
 		view.Severity = severityDown
 	} else if len(status.ShardsNotServing)+len(status.ShardsBelowMargin) > 0 || view.FaultyNodes != "" || len(view.Warnings) > 0 {
 		view.Severity = severitySlow

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -100,11 +101,17 @@ func printClusterStatus(output io.Writer, status *wqkvv1.ClusterStatus) {
 		held, inTransit := clusterstatus.DescribePayments(status)
 		fmt.Fprintf(output, "Held:\t%s\nIn transit:\t%s\n", held, inTransit)
 	}
-	for index, caveat := range append(clusterstatus.ListLoadWarnings(status), clusterstatus.ListCaveats(status)...) {
+	if status.GetArchive() != nil {
+		fmt.Fprintf(output, "Archive:\t%s\n", clusterstatus.DescribeArchive(status))
+	}
+	for index, caveat := range slices.Concat(clusterstatus.ListLoadWarnings(status), clusterstatus.ListStorageWarnings(status), clusterstatus.ListCaveats(status)) {
 		if index == 0 {
 			fmt.Fprintln(output)
 		}
 		fmt.Fprintln(output, escapeMessage(caveat))
+	}
+	if len(status.GetUnavailableFiles()) > 0 {
+		printUnavailableFiles(output, status.GetUnavailableFiles())
 	}
 	if len(status.GetShards()) > 0 {
 		printShardTable(output, status.GetShards())
@@ -119,12 +126,13 @@ func printNodeTable(output io.Writer, status *wqkvv1.ClusterStatus) {
 	if len(status.GetShardsWithoutReport()) > 0 {
 		lowerBoundPrefix = ">="
 	}
-	fmt.Fprintln(output, "NODE\tADDRESS\tZONE\tCELL\tHEALTH\tRTT\tFLUSH\tLEADERS\tREPLICAS\tVOTES\tVERSION\tNOTES")
+	fmt.Fprintln(output, "NODE\tADDRESS\tZONE\tCELL\tHEALTH\tRTT\tFLUSH\tLEADERS\tREPLICAS\tVOTES\tARCHIVE\tFULL IN\tVERSION\tNOTES")
 	for _, node := range status.GetNodes() {
-		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
 			escapeText(node.GetName()), escapeText(node.GetAddress()), escapeText(cmp.Or(node.GetZone(), "-")), node.GetCell(), node.GetHealth(),
 			formatLatency(node.GetRoundTripMs()), formatLatency(node.GetFlushMs()), clusterstatus.FormatLeaderCount(status, node),
 			fmt.Sprint(lowerBoundPrefix, node.GetReplicaCount()), fmt.Sprint(lowerBoundPrefix, node.GetVotes()),
+			clusterstatus.FormatArchiveSize(node), clusterstatus.FormatTimeUntilFull(node),
 			escapeText(clusterstatus.FormatVersion(node)), escapeText(describeNodeWithDuration(node)))
 	}
 }
@@ -142,6 +150,14 @@ func printShardTable(output io.Writer, shards []*wqkvv1.ShardStatus) {
 		}
 		fmt.Fprintf(output, "%d\t%d\t%s\t%d\t%d\t%s\t%s\n", shard.GetShard(), shard.GetEpoch(), escapeText(cmp.Or(shard.GetLeader(), "?")),
 			shard.GetReadThreshold(), shard.GetWriteThreshold(), formatVotes(shard.GetMembers()), escapeText(reason))
+	}
+}
+
+func printUnavailableFiles(output io.Writer, files []*wqkvv1.UnavailableFile) {
+	fmt.Fprintln(output, "\nFILE WITHOUT A GOOD COPY\tSHARD\tRECORDS\tWRITES UNTIL (UTC)\tSOUGHT BY")
+	for _, file := range files {
+		fmt.Fprintf(output, "%s\t%d\t%d\t%s\t%s\n", escapeText(file.GetName()), file.GetShard(), file.GetRecordCount(),
+			clusterstatus.FormatLastWrite(file), escapeText(strings.Join(file.GetReporters(), ",")))
 	}
 }
 

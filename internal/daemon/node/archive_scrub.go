@@ -1,0 +1,60 @@
+package node
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/base/timeutil"
+	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/engine"
+)
+
+// archiveListInterval bounds how long a removed archive file counts as a copy. A pass of the scrub can take days.
+const archiveListInterval = 5 * time.Second
+
+// scrubArchive verifies all archive files, again and again, at the rate of scrubFiles.
+func (n *Node) scrubArchive() {
+	pause := func() bool { return timeutil.Sleep(n.ctx, scrubReadInterval) }
+	for timeutil.Sleep(n.ctx, scrubPassInterval) {
+		keys := n.archive.files.ListKeys()
+		// A node that restarts more often than a pass ends must still reach every file.
+		startIndex := rand.IntN(len(keys) + 1)
+		for _, key := range slices.Concat(keys[startIndex:], keys[:startIndex]) {
+			if n.ctx.Err() != nil || !n.archive.files.HasFile(key) {
+				continue
+			}
+			err := n.archive.files.ScrubFile(key, pause)
+			if _, ok := errors.AsType[*archive.DamageError](err); ok {
+				n.reportArchiveDamage([]archive.Key{key}, err)
+			} else {
+				n.logArchiveError("cannot verify an archive file", key, err)
+			}
+		}
+	}
+}
+
+func (n *Node) watchArchiveDirectory() {
+	for timeutil.Sleep(n.ctx, archiveListInterval) {
+		keys, err := n.archive.files.ListLostKeys()
+		if err != nil && n.archive.errors.allowEntry() {
+			n.logger.Warn("cannot list the archive files", "error", err)
+		}
+		if len(keys) > 0 {
+			n.reportArchiveDamage(keys, errors.New("another program has removed it"))
+		}
+	}
+}
+
+func (n *Node) reportArchiveDamage(keys []archive.Key, cause error) {
+	if n.archive.damageReports.allowEntry() {
+		n.logger.Error("archive files are damaged or missing, and are being fetched from peers; check the disk",
+			"count", len(keys), "shard", keys[0].Shard, "file", keys[0].Name.String(), "error", cause)
+	}
+	n.inbox.pushCall(func(e *engine.Engine) {
+		for _, key := range keys {
+			e.NoteDamagedArchiveFile(key)
+		}
+	})
+}
