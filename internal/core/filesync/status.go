@@ -46,6 +46,9 @@ func (s *Shard) GetStatus() Status {
 	return status
 }
 
+// GetListedBytes returns Status.FileBytes in constant time.
+func (s *Shard) GetListedBytes() int64 { return s.inventory.listedBytes }
+
 // ListIntactFiles returns the listed files that the node believes it has, for a scrub.
 func (s *Shard) ListIntactFiles() (files []*archive.Descriptor) {
 	for listed := range s.state.Catalog.ListFiles(archive.AllHashes) {

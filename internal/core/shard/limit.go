@@ -37,10 +37,16 @@ func (s *Shard) hasRoom() bool {
 
 // buildLimitRefusal returns the answer to a new write while hasRoom is false.
 func (s *Shard) buildLimitRefusal() command.Result {
-	message := s.env.Host.DescribeResourceLimit()
-	if s.HasCapacity() {
-		const format = "shard %d is much larger than the others, and its nodes keep their last memory or disk space for those"
-		message = fmt.Sprintf(format, s.GetShard())
+	return command.Result{Status: command.StatusExhausted, Refusal: command.RefusalResourceLimit, Message: s.describeLimit()}
+}
+
+// describeLimit returns "" unless the replica leads, and refuses new data.
+func (s *Shard) describeLimit() string {
+	switch {
+	case !s.IsLeader() || s.hasRoom():
+		return ""
+	case !s.HasCapacity():
+		return s.env.Host.DescribeResourceLimit()
 	}
-	return command.Result{Status: command.StatusExhausted, Refusal: command.RefusalResourceLimit, Message: message}
+	return fmt.Sprintf("shard %d is much larger than the others, and its nodes keep their last memory or disk space for those", s.GetShard())
 }

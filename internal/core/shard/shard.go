@@ -183,13 +183,15 @@ type Status struct {
 	// ExpiryLag is the time for which the oldest hold or idempotency key has been due to expire.
 	ExpiryLag time.Duration
 	Archive   filesync.Status
+	// ResourceLimit, on the leader, is the reason for which the shard refuses new data.
+	ResourceLimit string
 }
 
 // GetStatus returns the state of the shard.
 func (s *Shard) GetStatus() Status {
 	stats := s.machine.getStore().Stats()
 	stats.IsRestoring = s.isClosed()
-	return Status{s.replica.GetStatus(), stats, s.deliveries.stalledCount, s.getExpiryLag(), s.files.GetStatus()}
+	return Status{s.replica.GetStatus(), stats, s.deliveries.stalledCount, s.getExpiryLag(), s.files.GetStatus(), s.describeLimit()}
 }
 
 // Inspection is the part of a shard's state that the simulator checks after every iteration.

@@ -84,11 +84,13 @@ func (v *View) FindCellsNotServing() map[int]bool {
 }
 
 // CountDependentShards counts the shards that may still need the named node. A shard is
-// known not to only if a leader with a quorum and the current map has committed a table without it.
+// known not to only if a leader with a quorum and the current map has committed a table without it,
+// and the remaining members have its archive files.
 func (v *View) CountDependentShards(name string) int {
 	count := 0
 	for _, shard := range v.shards {
-		if !LeadsQuorum(shard.status) || shard.status.Changing || shard.reporter.MapVersion < v.clusterMap.Version || HasMember(shard.status, name) {
+		if !LeadsQuorum(shard.status) || shard.status.Changing || shard.reporter.MapVersion < v.clusterMap.Version || HasMember(shard.status, name) ||
+			shard.status.LacksArchiveCopies {
 			count++
 		}
 	}

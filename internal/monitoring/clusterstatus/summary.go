@@ -118,6 +118,6 @@ func IsBelowMargin(status *wqkvv1.ShardStatus, settings placement.Settings, isWo
 func (v *View) isMoving(status *wqkvv1.ShardStatus, nodes nodeIndex) bool {
 	isLeaving := func(member *wqkvv1.Member) bool { return nodes[member.Node].GetState() != placement.Active.String() }
 	isAwaited := func(name string) bool { return nodes[name].GetHealth() == Healthy && !HasMember(status, name) }
-	return len(status.Members) != len(status.IntendedMembers) ||
+	return len(status.Members) != len(status.IntendedMembers) || status.LacksArchiveCopies ||
 		slices.ContainsFunc(status.Members, isLeaving) || slices.ContainsFunc(status.IntendedMembers, isAwaited)
 }
