@@ -75,6 +75,39 @@ groups:
           summary: "{{ $labels.instance }} is at its memory or disk limit and refuses new data."
           runbook: docs/runbook.md#full-disk-or-memory
 
+      - alert: WqkvShardsRefuseData
+        expr: sum by (job) (wqkv_shards_refusing_data) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards of {{ $labels.job }} refuse new data at a memory or disk limit."
+          runbook: docs/runbook.md#full-disk-or-memory
+
+      - alert: WqkvArchiveFileUnavailable
+        expr: max by (job) (wqkv_archive_unavailable_files) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "An archive file of {{ $labels.job }} has no good copy within reach, so the writes that need it are refused. `wqkv status` names it."
+          runbook: docs/runbook.md#archive-files
+
+      # A replaced node fetches 230 GB in an hour.
+      - alert: WqkvArchiveLacksCopies
+        expr: sum by (job) (wqkv_shards_lacking_copies) > 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards of {{ $labels.job }} have had too few copies of their archive files for hours."
+          runbook: docs/runbook.md#archive-files
+
+      - alert: WqkvDiskFilling
+        expr: wqkv_disk_seconds_until_full / 86400 < 14
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full in {{ $value | printf \"%.1f\" }} days."
+          runbook: docs/runbook.md#disk-filling
+
       - alert: WqkvScrapeFailing
         expr: up{job=~"wqkv.*"} == 0
         for: 2m

@@ -84,3 +84,28 @@ tests:
           - {labels: '{alertname="WqkvTransfersStalled"}', value: 1}
           - {labels: '{alertname="WqkvLinksStopped"}', value: 1}
           - {labels: '{alertname="WqkvRefundsDeferred"}', value: 1}
+
+  - name: a disk that fills, one that does not grow, and one after an import
+    interval: 1m
+    input_series:
+      - {series: 'wqkv_disk_seconds_until_full{job="wqkv",instance="filling"}', values: 864000x80}
+      - {series: 'wqkv_disk_seconds_until_full{job="wqkv",instance="level"}', values: Inf+0x80}
+      - {series: 'wqkv_disk_seconds_until_full{job="wqkv",instance="import"}', values: 86400x20 8640000x60}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{alertname="WqkvDiskFilling",instance="filling"}', value: 1}]
+
+  - name: a lost archive file, and an oversized shard
+    interval: 1m
+    input_series:
+      - {series: 'wqkv_archive_unavailable_files{job="wqkv",instance="1"}', values: 1x400}
+      - {series: 'wqkv_shards_lacking_copies{job="wqkv",instance="1"}', values: 1x400}
+      - {series: 'wqkv_shards_refusing_data{job="wqkv",instance="2"}', values: 1x400}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 370m
+        exp_samples:
+          - {labels: '{alertname="WqkvArchiveFileUnavailable"}', value: 1}
+          - {labels: '{alertname="WqkvArchiveLacksCopies"}', value: 1}
+          - {labels: '{alertname="WqkvShardsRefuseData"}', value: 1}

@@ -2,6 +2,8 @@ package metrics
 
 import "bunting.example/wqkv/internal/core/filesync"
 
+const secondsPerDay = 86400
+
 func (s *NodeState) collectArchive(e emitter) {
 	var total filesync.Status
 	var unavailableCount, lackingCount, refusingCount float64
@@ -27,5 +29,5 @@ func (s *NodeState) collectArchive(e emitter) {
 
 	e.emitGauge("disk_room_bytes", "Disk space that the node can use before it refuses new data.", float64(s.Forecast.RoomBytes))
 	e.emitGauge("disk_growth_bytes_per_day", "Growth of this node's replicas in the last day, or since its start.", s.Forecast.GrowthBytesPerDay)
-	e.emitGauge("disk_days_until_full", "Days in which that growth uses up that room; +Inf without growth.", s.Forecast.ComputeDaysUntilFull())
+	e.emitGauge("disk_seconds_until_full", "Time in which that growth uses up that room; +Inf without growth.", s.Forecast.ComputeDaysUntilFull()*secondsPerDay)
 }

@@ -114,7 +114,7 @@ func TestPageInBrowser(t *testing.T) {
 	checkPage(browser, t, "small", map[string]string{
 		`banner.textContent`:           "All 56 shards are serving. Nodes slow: n3.",
 		`nodes.tBodies[0].rows.length`: "7",
-		`[...nodes.rows[3].cells].map(cell => cell.textContent.trim())`:     "n3,c,slow,,800 ms,1.2 ms,?,48,0,0,round trip 800 ms",
+		`[...nodes.rows[3].cells].map(cell => cell.textContent.trim())`:     "n3,c,slow,,800 ms,1.2 ms,?,48,0,0,0 B,?,round trip 800 ms",
 		`[...reasons.tBodies[0].rows].map(row => row.cells[0].textContent)`: "48",
 		`reasons.rows[1].cells[1].textContent`:                              "n3 is slow (slow network)",
 		`document.querySelectorAll("script, #cells, #shards").length`:       "0",
