@@ -53,9 +53,9 @@ func init() {
 			testPackage: "core/engine", testName: "TestSettlingIsAdmittedAtResourceLimit",
 		},
 		{
-			name: "restored_key_ages_with_first_reading", file: "core/outcome/restored_ages.go",
+			name: "restored_key_ages_with_first_reading", file: "core/kv/legacy/restored_ages.go",
 			original: ".clockMs += clockMs", replacement: ".clockMs += 0",
-			testPackage: "core/outcome", testName: "TestRestoredIdempotencyKeysKeepTheRestOfTheirRetention",
+			testPackage: "core/kv/legacy", testName: "TestRestoredIdempotencyKeysKeepTheRestOfTheirRetention",
 		},
 		{
 			name: "late_reading_confirms_bound", file: "core/shard/clock_bounds.go",

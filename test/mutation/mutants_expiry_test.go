@@ -28,8 +28,8 @@ func init() {
 			testPackage: "core/engine", testName: "TestSlowClocksRefuseNoRequestIDAfterLongOutage",
 		},
 		{
-			name: "seal_forgets_future_request_ids", file: "core/outcome/future_holds.go",
-			original: " || requestMs < g.futureRequestHorizonMs", replacement: "",
+			name: "seal_forgets_future_request_ids", file: "core/kv/legacy/future_holds.go",
+			original: " || requestMs < t.futureRequestHorizonMs", replacement: "",
 			testPackage: "core/outcome", testName: "TestForgottenHoldWithFutureRequestIDIsNotReportedMissing",
 		},
 	}...)

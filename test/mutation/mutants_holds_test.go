@@ -38,13 +38,13 @@ func init() {
 			testPackage: "core/kv", testName: "TestWriteFromBeforeSecretFindsItsOutcome",
 		},
 		{
-			name: "hold_is_kept_with_closing_before_version_4", file: "core/outcome/idempotency_table.go",
-			original: "t.keepsHoldWithClosing() && ", replacement: "",
+			name: "hold_is_kept_with_closing_before_version_4", file: "core/kv/legacy/table.go",
+			original: "t.rules.hasVersion4Rules() && ", replacement: "",
 			testPackage: "core/kv", testName: "TestHoldIsForgottenBeforeItsClosingOnlyBelowVersion4",
 		},
 		{
-			name: "backup_omits_hold_of_unexpired_closing", file: "core/outcome/backup_records.go",
-			original: "!generations.hasUnexpiredPartner(current, data, isInTransit)", replacement: "true",
+			name: "backup_omits_hold_of_unexpired_closing", file: "core/kv/legacy/table_view.go",
+			original: "!v.hasUnexpiredPartner(current, data, isInTransit)", replacement: "true",
 			testPackage: "core/kv", testName: "TestHoldAndClosingAreForgottenTogether",
 		},
 		{

@@ -3,7 +3,7 @@ package mutation
 func init() {
 	mutants = append(mutants, mutant{
 		name: "idempotency_keys_expire_without_agreed_time", file: "core/shard/retention.go",
-		original: "time.Duration(math.MaxInt64)", replacement: "min(time.Duration(math.MaxInt64), retention)",
+		original: "outcome.UnlimitedRetentionMs", replacement: "min(outcome.UnlimitedRetentionMs, retention.Milliseconds())",
 		testPackage: "core/engine", testName: "TestUndatedKeysExpireAfterRebootBesideDeadNodesAndAreNotCanceled",
 	}, mutant{
 		name: "request_horizon_omits_transfers_in_transit", file: "core/payment/view.go",

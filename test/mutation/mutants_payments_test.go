@@ -42,7 +42,7 @@ func init() {
 		},
 		{
 			name: "shard_clock_follows_wall_clock", file: "core/shard/clock.go",
-			original: "s.env.Now+s.clock.offset\n", replacement: "convertMs(s.env.Host.GetUnixMs())\n",
+			original: "s.env.Now+s.clock.offset\n", replacement: "convertMs(s.env.Host.ReadWallTime().AgreedMs)\n",
 			testPackage: "core/engine", testName: "TestHoldExpiresByElapsedTime",
 		},
 		{

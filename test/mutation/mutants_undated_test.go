@@ -2,31 +2,22 @@ package mutation
 
 func init() {
 	const (
-		sentHorizon = "core/outcome/sent_horizon.go"
 		conversion  = "core/outcome/version.go"
 		beforeRaise = "TestKeyForgottenBeforeVersion5IsRefusedWithFirstSend"
 	)
 	mutants = append(mutants, mutant{
 		name: "raise_drops_idempotency_horizon", file: conversion, testPackage: "core/outcome", testName: beforeRaise,
-		original: "min(s.idempotency.horizonMs, arguments.UnixMs)", replacement: "0",
+		original: "min(s.idempotencyHorizonMs, arguments.UnixMs)", replacement: "0",
 	}, mutant{
 		name: "raise_keeps_future_horizon", file: conversion, testPackage: "core/outcome", testName: beforeRaise,
-		original: "min(s.idempotency.horizonMs, arguments.UnixMs)", replacement: "s.idempotency.horizonMs",
+		original: "min(s.idempotencyHorizonMs, arguments.UnixMs)", replacement: "s.idempotencyHorizonMs",
 	}, mutant{
 		name: "raise_has_no_wall_time", file: "core/shard/version.go", testPackage: "core/engine", testName: "TestRaiseKeepsHorizonOfForgottenKeys",
 		original: "UnixMs: s.env.Host.ReadWallTime().LatestMs", replacement: "UnixMs: 0",
 	}, mutant{
-		name: "restored_seal_raises_no_horizon", file: sentHorizon,
-		testPackage: "core/outcome", testName: "TestUndatedKeyForgottenAfterRestoreIsRefusedWithFirstSend",
-		original: "cmp.Or(arrivalMs, limitMs)", replacement: "arrivalMs",
-	}, mutant{
-		name: "undated_horizon_omits_clock_lead", file: sentHorizon,
-		testPackage: "core/outcome", testName: "TestUndatedKeyIsRefusedWithFirstSendOfFastClock",
-		original: "limitMs), advance.RetentionMs)", replacement: "limitMs), 0)",
-	}, mutant{
 		name: "old_restore_admits_future_first_sends", file: "core/outcome/backup_horizons.go",
 		testPackage: "core/outcome", testName: "TestRestoreWithoutHorizonsRefusesEarlierFirstSends",
-		original: "s.idempotency.horizonMs, s.lostHorizonMs)", replacement: "s.idempotency.horizonMs)",
+		original: "s.idempotencyHorizonMs, s.lostHorizonMs)", replacement: "s.idempotencyHorizonMs)",
 	}, mutant{
 		name: "leader_expires_restored_keys", file: "core/shard/write.go",
 		testPackage: "core/engine", testName: "TestLeaderAdmitsRestoredKeyWithExpiredRequestID",

@@ -82,8 +82,11 @@ type WallTime struct {
 	MayFollowGap bool
 	// UnloggedGaps are those from before protocol version 4. Only commit ef65440 logged them; see package wallclock.
 	UnloggedGaps []byte
-	// TracksRequestIDs makes a seal keep a bound on request IDs from the future; see outcome/future_holds.go. Logs of commit 5b398fd lack it.
+	// TracksRequestIDs makes a seal keep a bound on request IDs from the future; see kv/legacy/future_holds.go. Logs of commit 5b398fd lack it.
 	TracksRequestIDs bool
+	// RequiresFirstSend makes the shard refuse idempotency keys without first_sent_at, for good. It needs
+	// TracksRequestIDs and protocol version 5.
+	RequiresFirstSend bool
 }
 
 // SetWallTime follows SetAnchor.
@@ -94,6 +97,9 @@ func (a *AdvanceArguments) SetWallTime(wall WallTime) {
 	}
 	if wall.TracksRequestIDs {
 		a.extension = codec.AppendBool(a.extension, true)
+		if wall.RequiresFirstSend {
+			a.extension = codec.AppendBool(a.extension, true)
+		}
 	}
 }
 
@@ -102,5 +108,8 @@ func (a AdvanceArguments) GetWallTime() WallTime {
 	reader := codec.NewReader(a.extension)
 	ReadClockAnchor(&reader)
 	reader.Uvarint()
-	return WallTime{UnixMs: reader.Varint(), MayFollowGap: reader.Bool(), UncertaintyMs: reader.Varint(), UnloggedGaps: reader.Bytes(), TracksRequestIDs: reader.Bool()}
+	return WallTime{
+		UnixMs: reader.Varint(), MayFollowGap: reader.Bool(), UncertaintyMs: reader.Varint(), UnloggedGaps: reader.Bytes(),
+		TracksRequestIDs: reader.Bool(), RequiresFirstSend: reader.Bool(),
+	}
 }

@@ -2,25 +2,47 @@ package engine
 
 import (
 	"bunting.example/wqkv/internal/core/payment"
+	"bunting.example/wqkv/internal/core/shard"
 )
 
+// GetRetention implements shard.ClockHost.
+func (h *replicaHost) GetRetention() shard.Retention {
+	if h.clusterMap == nil {
+		return shard.Retention{}
+	}
+	return shard.Retention{Duration: h.clusterMap.GetIdempotencyRetention(), RequiresFirstSend: h.clusterMap.RequiresFirstSend}
+}
+
 // ReadWallTime implements shard.ClockHost.
-func (h *replicaHost) ReadWallTime() payment.WallTime {
+func (h *replicaHost) ReadWallTime() shard.ClusterTime {
 	nowMs := h.now.Monotonic.Milliseconds()
 	lowerMs, upperMs := h.clock.computeNarrowedBounds()
-	return payment.WallTime{
+	wall := payment.WallTime{
 		EarliestMs: nowMs + lowerMs,
 		LatestMs:   nowMs + upperMs,
 		// What the node knew before an outage may no longer hold, so this is not narrowed.
 		LatestAfterOutageMs: nowMs + max(h.clock.upperBoundMs, h.clock.secondLatestMs),
 		OwnMs:               h.now.UnixMs,
 	}
+	if !h.clock.isAgreedForExpiry {
+		return shard.ClusterTime{WallTime: wall}
+	}
+	agreedMs := (*Engine)(h).getClusterTimeMs()
+	if h.clock.expiry.isSet {
+		agreedMs = nowMs + h.clock.expiry.offsetMs
+	}
+	latestMs := nowMs + h.clock.latestMs
+	if isWithin(latestMs, agreedMs, clockToleranceMs+maxClockStepMs) {
+		agreedMs = max(agreedMs, latestMs)
+	}
+	isJumpPending := h.clock.expiry.isSet && h.clock.offsetMs-h.clock.expiry.offsetMs > maxClockStepMs
+	return shard.ClusterTime{WallTime: wall, AgreedMs: agreedMs, IsSettled: !isJumpPending}
 }
 
 // BuildRecordOptions returns the present time, for the backup of a shard whose last Advance is logged.
 func (e *Engine) BuildRecordOptions(logged payment.Clock) payment.RecordOptions {
 	host := (*replicaHost)(e)
-	options := payment.RecordOptions{Now: host.ReadWallTime()}
+	options := payment.RecordOptions{Now: host.ReadWallTime().WallTime}
 	bounds, found := host.FindClockBounds(logged.Anchor.BootID)
 	bounds, isValid := bounds.SelectFor(logged.Anchor, logged.Ms)
 	if found && isValid && logged.Anchor.BootID != 0 {

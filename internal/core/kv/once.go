@@ -26,6 +26,8 @@ func (s *Store) applyWriteOnce(request *command.Command, keyHash, version uint64
 	case s.payments.IsAmbiguous(&digest, request.Key):
 		outcome.RefuseAmbiguous(result)
 	case !found && s.outcomes.RefuseForgottenKey(&digest, result):
+	case !found && request.Transfer.HoldTimeoutMs > 0 && s.legacy == nil && s.outcomes.HasClosing(digest.Identity):
+		payment.RefuseClosedHold(result)
 	case !found && request.Kind == command.Transfer:
 		s.payments.ApplyTransfer(request, digest, version, result)
 	case !found:

@@ -17,6 +17,8 @@ type versionState struct {
 	version protocol.Version
 	// legacy is nil from protocol.Version5 on.
 	legacy *legacy.Rules
+	// table has the retained outcomes of the earlier versions, until the archive has taken them.
+	table *legacy.Table
 	// hasHistory means that the store was read from a stream, or has applied an entry other than a SetVersion.
 	// Neither it nor conversionIndex is replicated.
 	hasHistory bool
@@ -36,7 +38,9 @@ func (s *Store) GetConversionIndex() uint64 { return s.conversionIndex }
 func (s *Store) setLegacyRules() {
 	s.version = protocol.Version4
 	s.legacy = &legacy.Rules{Keys: s.keys, Outcomes: s.outcomes, Payments: s.payments, Secrets: &s.secrets, Restore: &s.restore}
-	s.outcomes.SetLegacyRules(s.legacy, &legacy.Identities{Outcomes: s.outcomes})
+	s.table = legacy.NewTable(s.legacy)
+	s.legacy.Table = s.table
+	s.outcomes.SetLegacyRules(s.table, &legacy.Identities{Outcomes: s.outcomes})
 	s.payments.SetLegacyRules(s.legacy)
 }
 
@@ -62,7 +66,7 @@ func (s *Store) applySetVersion(index uint64, arguments command.SetVersionArgume
 	if !isNew {
 		s.keys.SuspectDeletions() // the earlier versions kept no such record
 	}
-	s.outcomes.ConvertToVersion5(arguments)
+	s.outcomes.ConvertToVersion5(arguments, s.table.GetFutureRequestHorizonMs())
 	if s.hasHistory {
 		s.conversionIndex = index
 	}

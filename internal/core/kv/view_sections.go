@@ -5,8 +5,10 @@ package kv
 // Digest covers the payloads, so they must be equal on equal stores.
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/base/protocol"
@@ -25,8 +27,8 @@ func (s *View) iterateSections(yield stateformat.YieldSection) {
 		s.secrets.YieldSections,
 		s.Keys.YieldKeyedTombstones,
 		s.Keys.YieldImportHistory,
-		s.Outcomes.YieldIdempotencyTable,
-		s.Outcomes.YieldArchive,
+		s.Outcomes.YieldEarlierTable,
+		s.yieldArchive,
 		s.Payments.YieldTransit,
 		s.Payments.YieldHolds,
 	} {
@@ -46,6 +48,18 @@ func (s *View) yieldOwnSections(yield stateformat.YieldSection) bool {
 	return s.number == 0 || yield(stateformat.SnapshotNumberSection, codec.AppendUint64(nil, s.number))
 }
 
+// yieldArchive also yields the shard's clock, which is among the sections of the idempotency table below protocol version 5.
+func (s *View) yieldArchive(yield stateformat.YieldSection) bool {
+	if s.version < protocol.Version5 {
+		return true
+	}
+	clockMs := s.Payments.GetClock().Ms
+	if clockMs != 0 && !yield(stateformat.ShardClockSection, binary.AppendUvarint(nil, uint64(clockMs))) {
+		return false
+	}
+	return s.Outcomes.YieldArchive(yield)
+}
+
 // readSections reads sections up to and including the empty block.
 func (s *Store) readSections(reader *stateformat.BlockReader) error {
 	for {
@@ -53,7 +67,7 @@ func (s *Store) readSections(reader *stateformat.BlockReader) error {
 		if err != nil {
 			return err
 		} else if len(tag) == 0 {
-			return errors.Join(s.outcomes.FinishLoad(), s.payments.FinishLoad())
+			return s.finishLoad()
 		}
 		payload, err := reader.ReadBlock(0)
 		if err != nil {
@@ -65,6 +79,12 @@ func (s *Store) readSections(reader *stateformat.BlockReader) error {
 			return fmt.Errorf("%w: section %d is unknown or malformed", stateformat.ErrCorrupt, tag[0])
 		}
 	}
+}
+
+func (s *Store) finishLoad() error {
+	err := errors.Join(s.table.FinishLoad(), s.payments.FinishLoad())
+	s.outcomes.ReleaseEmptyTable()
+	return err
 }
 
 func (s *Store) loadSection(tag stateformat.SectionTag, fields *codec.Reader) {
@@ -79,10 +99,10 @@ func (s *Store) loadSection(tag stateformat.SectionTag, fields *codec.Reader) {
 		s.savepoints.number = fields.Uint64()
 	case stateformat.SecretSection:
 		s.secrets.LoadRange(fields)
-	case stateformat.ClockSection:
-		s.payments.LoadClockMs(s.outcomes.LoadClock(fields))
+	case stateformat.ShardClockSection:
+		s.payments.LoadClockMs(int64(fields.Count(math.MaxInt64)))
 	default:
-		if !s.keys.LoadSection(tag, fields) && !s.outcomes.LoadSection(tag, fields) && !s.payments.LoadSection(tag, fields) {
+		if !s.keys.LoadSection(tag, fields) && !s.outcomes.LoadSection(tag, fields) && !s.payments.LoadSection(tag, fields) && !s.table.LoadSection(tag, fields) {
 			fields.Fail()
 		}
 	}

@@ -3,8 +3,8 @@ package outcome
 // A retained outcome moves from the tail to the frozen tail, and from there to a file of the catalog. All three are
 // replicated state. The files are not, so Apply gets their records from the command.Check of each entry.
 //
-// Invariant: every retained outcome is in the tail, in the frozen tail, in a file of the catalog or in the table of
-// protocol version 4, unless the horizons cover its write. In that order, the records of one identity are newest first.
+// Invariant: every retained outcome is in the tail, in the frozen tail, in the EarlierTable or in a file of the
+// catalog, unless the horizons cover its write. In that order, the records of one identity are newest first.
 
 import (
 	"bunting.example/wqkv/internal/core/archive"
@@ -48,41 +48,61 @@ func (s *State) GetCatalog() *archive.Catalog { return &s.catalog }
 func (s *State) GetFrozenTail() *FrozenTail { return s.frozen }
 
 // GetTailBytes returns the size of the records that were written since the last Freeze.
-func (s *State) GetTailBytes() int64 {
-	return s.tail.dataBytes - s.carriedBytes + s.idempotency.dataBytes
+func (s *State) GetTailBytes() int64 { return s.tail.dataBytes - s.carriedBytes }
+
+func (s *State) isFreezeDue() bool {
+	return s.frozen == nil && s.legacy == nil && (s.isFreezeRequested || s.table != nil)
 }
 
-func (s *State) isFreezeDue() bool { return false }
+func (s *State) hasEarlierRecords() bool { return s.table != nil && s.table.GetSize().RecordCount > 0 }
+
+// ReleaseEmptyTable lets a shard of protocol version 5 do without an EarlierTable that has no records. It also follows a load.
+func (s *State) ReleaseEmptyTable() {
+	if s.legacy == nil && s.table != nil && !s.hasEarlierRecords() {
+		s.table.Clear()
+		s.table = nil
+	}
+}
+
+// addToTail keeps the records of one hash in their order: any in the EarlierTable would reach the files after this one.
+func (s *State) addToTail(id Identity, first First, time archive.Time) {
+	if s.table != nil {
+		s.addEarlierRecords(s.table.TakeHash(id.Hash))
+	}
+	s.tail.addOutcome(id, first, time)
+}
+
+// addEarlierRecords follows the removal of records from the EarlierTable.
+func (s *State) addEarlierRecords(records []Record) {
+	for _, record := range records {
+		s.tail.addOutcome(record.Identity, record.First, 0)
+	}
+	s.ReleaseEmptyTable()
+}
 
 // ApplyFreeze reports false, and changes nothing, unless freeze names the next tail and there is something to freeze.
 func (s *State) ApplyFreeze(freeze command.FreezeArguments) bool {
-	isEmpty := s.tail.recordCount == 0 && len(s.idempotency.segments) == 0
-	if s.frozen != nil || freeze.Tail != s.catalog.GetLastTail()+1 || isEmpty {
+	if s.frozen != nil || freeze.Tail != s.catalog.GetLastTail()+1 || s.GetTailBytes() == 0 && s.table == nil {
 		return false
 	}
-	s.drainTable(freeze.DrainBytes)
-	s.frozen = &FrozenTail{Number: freeze.Tail, time: archive.ConvertTime(freeze.UnixMs), records: s.tail}
+	for writtenBytes := s.tail.dataBytes; s.table != nil && s.tail.dataBytes-writtenBytes < max(freeze.DrainBytes, 1); {
+		s.addEarlierRecords(s.table.TakeSegment())
+	}
+	// A seal must not cover a later record, even if the wall clock is behind now.
+	time := max(archive.ConvertTime(freeze.UnixMs), s.getSealedTime())
+	s.frozen = &FrozenTail{Number: freeze.Tail, time: time, records: s.tail}
+	s.latestTime = max(s.latestTime, time, s.tail.maxTime)
 	s.tail = tail{}
+	s.isFreezeRequested = false
 	s.carryCapturedHolds()
 	return true
-}
-
-// drainTable moves a part of the table of protocol version 4 to the tail. A hold and its closing are in one segment.
-func (s *State) drainTable(drainBytes int64) {
-	limitBytes := s.tail.dataBytes + max(drainBytes, 1)
-	for len(s.idempotency.segments) > 0 && s.tail.dataBytes < limitBytes {
-		for record := range iterateRetained(s.idempotency.removeLastSegment()) {
-			id, first := record.decode()
-			s.tail.addOutcome(id, first, 0)
-		}
-	}
 }
 
 // carryCapturedHolds copies to the new tail the outcome of each hold whose capture is in transit. The capture's
 // record will follow it there, so that the two are in one file, and expire together.
 func (s *State) carryCapturedHolds() {
 	for closing := range s.openWrites.IterateTransferIdentities() {
-		if closing.check&closingMark == 0 {
+		if !closing.IsClosing() {
 			continue
 		}
 		hold := closing
@@ -107,19 +127,27 @@ func (s *State) ApplyAddFile(file archive.Descriptor) bool {
 	case !s.catalog.AddMerged(file):
 		return false
 	}
-	s.countArchived()
+	s.expireFiles()
 	return true
+}
+
+// expireFiles removes the oldest files if all their records have expired, and lets merges omit the expired records of others.
+func (s *State) expireFiles() {
+	s.catalog.Expire(s.expiredTime)
+	s.countArchived()
 }
 
 // ApplyDropFile reports false, and changes nothing, if the catalog has no such file.
 func (s *State) ApplyDropFile(drop command.DropFileArguments) bool {
-	if !s.catalog.DropFile(drop.Name) {
-		return false
+	for file := range s.catalog.ListFiles(archive.AllHashes) {
+		if file.Name == drop.Name {
+			s.catalog.DropFile(drop.Name)
+			s.forgetPeriod(file.MaxTime, drop.UnixMs)
+			s.expireFiles()
+			return true
+		}
 	}
-	s.idempotency.sentHorizonMs = max(s.idempotency.sentHorizonMs, int64(s.catalog.GetHorizon())*1000)
-	s.RaiseIdempotencyHorizon(drop.UnixMs)
-	s.countArchived()
-	return true
+	return false
 }
 
 func (s *State) countArchived() {
@@ -139,8 +167,10 @@ func (s *State) findRetained(id Identity) (first First, found bool) {
 			return first, true
 		}
 	}
-	if first, ok := s.idempotency.findOutcome(id); ok {
-		return first, true
+	if s.table != nil {
+		if first, ok := s.table.FindOutcome(id); ok {
+			return first, true
+		}
 	}
 	for record := range s.check.IterateRecords {
 		if first, ok := matchRecord(record, id); ok {
@@ -157,18 +187,15 @@ func (s *State) RestoreArchived(record archive.Record) bool {
 	if err != nil || record.Time > archive.MaxTime {
 		return false
 	}
-	s.CheckRestoredFingerprint(first.Fingerprint)
-	newest, found := s.findRetained(id)
-	if !found || newest != first {
-		s.tail.addOutcome(id, first, record.Time)
-	}
+	s.restoreToTail(id, first, record.Time)
 	return true
 }
 
-func (a *archiveState) countUnarchived() (recordCount, dataBytes, memoryBytes int64) {
-	if a.frozen == nil {
-		return a.tail.recordCount, a.tail.dataBytes, a.tail.getMemoryBytes()
+func (s *State) restoreToTail(id Identity, first First, time archive.Time) {
+	s.CheckRestoredFingerprint(first.Fingerprint)
+	s.hasUndatedRecords = true // a backup does not say which of its records are
+	newest, found := s.findRetained(id)
+	if !found || newest != first {
+		s.addToTail(id, first, time)
 	}
-	frozen := &a.frozen.records
-	return a.tail.recordCount + frozen.recordCount, a.tail.dataBytes + frozen.dataBytes, a.tail.getMemoryBytes() + frozen.getMemoryBytes()
 }

@@ -45,8 +45,12 @@ func (s *View) IterateTails(yield func(archive.Record) bool) {
 	}
 }
 
-// YieldArchive yields the catalog, the frozen tail and the tail.
+// YieldArchive yields the retention, the catalog, the frozen tail and the tail. It is for protocol version 5.
 func (s *View) YieldArchive(yield stateformat.YieldSection) bool {
+	retention := s.appendRetention(nil)
+	if slices.Max(retention) != 0 && !yield(stateformat.RetentionSection, retention) {
+		return false
+	}
 	hasCatalog := s.catalog.GetLastTail() != 0 || s.catalog.GetHorizon() != 0
 	if hasCatalog && !yield(stateformat.CatalogSection, s.catalog.AppendTo(nil)) {
 		return false

@@ -21,7 +21,9 @@ type Horizons struct {
 	Version7Ms int64
 	// SentMs is the horizon of first_sent_at.
 	SentMs int64
-	// latestSentMs is the highest timestamp among the backup's records, which lack their own.
+	// requiresFirstSend means that the resend of a forgotten write would look new without first_sent_at.
+	requiresFirstSend bool
+	// latestSentMs is the highest timestamp among the transfers in transit. Those that are credited become records without a time.
 	latestSentMs int64
 }
 
@@ -29,10 +31,10 @@ type Horizons struct {
 // unsettled are the transfers in transit, which have no outcome yet.
 func (s *View) BuildHorizons(fromMs int64, unsettled []Digest) Horizons {
 	horizons := Horizons{
-		requests:     s.requestHorizon,
-		Version7Ms:   s.version7HorizonMs,
-		SentMs:       s.generations.sentHorizonMs,
-		latestSentMs: s.generations.findLatestSentMs(),
+		requests:          s.requestHorizon,
+		Version7Ms:        s.version7HorizonMs,
+		SentMs:            s.sentHorizonMs,
+		requiresFirstSend: s.requiresFirstSend,
 	}
 	// Up to protocol version 4, a restore could ignore future request IDs, and only stop their cancellation.
 	if s.lostHorizonMs > min(s.horizonMs, fromMs)+command.MaxRequestIDLead.Milliseconds() {
@@ -55,6 +57,7 @@ func (h *Horizons) Merge(other Horizons, nowMs int64) {
 	h.requests.merge(other.requests, nowMs)
 	h.Version7Ms = max(h.Version7Ms, other.Version7Ms)
 	h.SentMs = max(h.SentMs, other.SentMs)
+	h.requiresFirstSend = h.requiresFirstSend || other.requiresFirstSend
 	h.latestSentMs = max(h.latestSentMs, other.latestSentMs)
 }
 
@@ -73,6 +76,7 @@ func (h *Horizons) AppendTo(dst []byte) []byte {
 	for _, field := range [...]int64{h.Version7Ms, h.SentMs, h.latestSentMs, h.requests.horizonMs} {
 		dst = binary.AppendVarint(dst, field)
 	}
+	dst = codec.AppendBool(dst, h.requiresFirstSend)
 	for _, gap := range h.requests.horizonGaps {
 		dst = gap.appendTo(dst)
 	}
@@ -84,6 +88,7 @@ func DecodeHorizons(encoded []byte) (Horizons, error) {
 	fields := codec.NewReader(encoded)
 	horizons := Horizons{Version7Ms: fields.Varint(), SentMs: fields.Varint(), latestSentMs: fields.Varint()}
 	horizons.requests.horizonMs = fields.Varint()
+	horizons.requiresFirstSend = fields.Bool()
 	horizons.requests.readHorizonGaps(&fields)
 	return horizons, fields.Finish()
 }
@@ -96,13 +101,9 @@ func (s *State) RestoreHorizons(step *command.RestoreArguments) bool {
 	}
 	s.merge(horizons.requests, step.HorizonMs)
 	s.version7HorizonMs = max(s.version7HorizonMs, horizons.Version7Ms, 1)
-	table := &s.idempotency
-	table.sentHorizonMs = max(table.sentHorizonMs, horizons.SentMs)
-	// findRestoredGeneration copies this to the generations that it creates later.
-	table.unsealed.latestMs = max(table.unsealed.latestMs, horizons.latestSentMs)
-	for index := range table.seals {
-		table.seals[index].sent.latestMs = table.unsealed.latestMs
-	}
+	s.sentHorizonMs = max(s.sentHorizonMs, horizons.SentMs)
+	s.requiresFirstSend = s.requiresFirstSend || horizons.requiresFirstSend
+	s.restoredSentMs = max(s.restoredSentMs, horizons.latestSentMs)
 	return true
 }
 
@@ -110,7 +111,7 @@ func (s *State) RestoreHorizons(step *command.RestoreArguments) bool {
 // then assumes that every first_sent_at that the old cluster could admit until the restore may be forgotten.
 func (s *State) FinishRestore() {
 	if s.legacy == nil && s.version7HorizonMs == 0 {
-		s.idempotency.sentHorizonMs = max(s.idempotency.sentHorizonMs, s.idempotency.horizonMs, s.lostHorizonMs)
+		s.sentHorizonMs = max(s.sentHorizonMs, s.idempotencyHorizonMs, s.lostHorizonMs)
 	}
 }
 

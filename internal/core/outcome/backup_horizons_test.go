@@ -78,7 +78,7 @@ func TestRestoreKeepsHorizonOfFirstSends(t *testing.T) {
 	c := newTimedCluster(t)
 	forgotten := buildDated("forgotten", c.getTimeMs(), kvtest.BuildAdd("a", -1))
 	c.ExpectOutcome(forgotten, "applied")
-	c.passTime(kvtest.RetentionMs)
+	c.passTime(kvtest.LifetimeMs)
 	retained := buildDated("retained", c.getTimeMs()+kvtest.RetentionMs, kvtest.BuildAdd("a", -1))
 	c.ExpectOutcome(retained, "applied")
 	c.passTime(kvtest.RetentionMs / 2)
@@ -88,7 +88,7 @@ func TestRestoreKeepsHorizonOfFirstSends(t *testing.T) {
 	c.ExpectOutcome(forgotten, "expired")
 	c.ExpectOutcome(lost, "applied")
 	for range 3 {
-		c.passTime(kvtest.RetentionMs)
+		c.passTime(kvtest.LifetimeMs)
 		c.Execute(retained)
 	}
 	c.ExpectOutcome(retained, "expired")
@@ -99,12 +99,34 @@ func TestRestoreWithoutHorizonsRefusesEarlierFirstSends(t *testing.T) {
 	c := newTimedCluster(t)
 	forgotten := buildDated("forgotten", c.getTimeMs(), kvtest.BuildAdd("a", -1))
 	c.ExpectOutcome(forgotten, "applied")
-	c.passTime(kvtest.RetentionMs)
-	future := buildDated("future", c.getTimeMs()+command.MaxRequestIDLead.Milliseconds()-1, kvtest.BuildAdd("a", -1))
-	c.ExpectOutcome(future, "applied")
+	c.passTime(kvtest.LifetimeMs)
 	step := command.RestoreArguments{Step: command.RestoreHorizons, BackupID: 1, HorizonMs: c.getTimeMs(), RetentionMs: kvtest.RetentionMs}
 	c.RestoreInto(1, step.BuildCommand())
 	c.ExpectOutcome(forgotten, "expired")
-	c.passTime(kvtest.RetentionMs)
-	c.ExpectOutcome(future, "expired")
+	c.ExpectOutcome(buildDated("future", c.getTimeMs()+command.MaxRequestIDLead.Milliseconds()-1, kvtest.BuildAdd("a", -1)), "expired")
+}
+
+// The backup's record of a transfer that is credited and not settled has no time.
+func TestRestoredTransferKeepsItsFutureFirstSend(t *testing.T) {
+	c := newTimedCluster(t)
+	transfer := buildDated("transfer", c.getTimeMs()+yearMs, kvtest.BuildTransfer("a", "b", 10, 0))
+	c.ExpectOutcome(transfer, "transfer_pending")
+	view := c.Shards[0].OpenView()
+	defer view.Release()
+	records := view.Payments.GetTransfers()[0].BuildRecord(true).Encoded
+	for record := range view.IterateRecords {
+		records = append(records, record.Encoded...)
+	}
+	c = &timedCluster{Cluster: kvtest.NewCluster(t, 1, nil)}
+	for _, step := range []command.RestoreArguments{
+		{Step: command.RestoreBegin},
+		{Step: command.RestoreIdentityHorizons, Records: view.EncodeHorizons(c.getTimeMs()), HorizonMs: c.getTimeMs()},
+		{Step: command.RestoreRecords, Records: records},
+		{Step: command.RestoreFinish},
+	} {
+		step.BackupID = 1
+		c.ExpectOutcome(step.BuildCommand(), "applied")
+	}
+	c.passTime(kvtest.LifetimeMs)
+	c.ExpectOutcome(transfer, "applied")
 }

@@ -5,10 +5,11 @@ import (
 	"math"
 
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/stateformat"
 )
 
-// Record is the decoded backup record of an outcome in the idempotency table.
+// Record is the decoded backup record of a retained outcome.
 type Record struct {
 	Identity Identity
 	First    First
@@ -38,33 +39,23 @@ func ReadRecord(kind stateformat.RecordKind, reader *codec.Reader) (decoded Reco
 	return decoded
 }
 
-// YieldRecords yields the records of the idempotency table, and returns false once yield has. Each is valid until the next one.
+// YieldRecords yields the records of the EarlierTable, and returns false once yield has. Each is valid until the next one.
 // isInTransit finds the closings that have no record yet.
 func (s *View) YieldRecords(isInTransit func(Identity) bool, yield func(stateformat.Record) bool) bool {
 	var encoded []byte
-	generations := &s.generations
-	for _, data := range s.segments {
-		for current := range iterateRetained(data) {
-			generation := current.getGeneration()
-			if generations.isExpired(generation) && !generations.hasUnexpiredPartner(current, data, isInTransit) {
-				continue
-			}
-			id, first := current.decode()
-			encoded = binary.AppendUvarint(append(encoded[:0], byte(stateformat.AgedOutcomeRecord)), uint64(generations.getAgeMs(generation, s.clockMs)))
-			encoded = appendOutcomeRecord(encoded, id, first)
-			if !yield(stateformat.Record{Encoded: encoded, KeyHash: id.KeyHash}) {
-				return false
-			}
-		}
+	yieldAged := func(record Record) bool {
+		encoded = binary.AppendUvarint(append(encoded[:0], byte(stateformat.AgedOutcomeRecord)), uint64(record.AgeMs))
+		encoded = appendOutcomeRecord(encoded, record.Identity, record.First)
+		return yield(stateformat.Record{Encoded: encoded, KeyHash: record.Identity.KeyHash})
 	}
-	return true
+	return s.table == nil || s.table.YieldRecords(isInTransit, yieldAged)
 }
 
-// RestoreOutcome adds restored with the rest of retentionMs, unless the state has it.
+// RestoreOutcome adds restored, unless the state has it. Below protocol version 5 it gets the rest of retentionMs, and otherwise a new retention.
 func (s *State) RestoreOutcome(restored Record, retentionMs int64) {
-	s.CheckRestoredFingerprint(restored.First.Fingerprint)
-	first, found := s.idempotency.findOutcome(restored.Identity)
-	if !found || first != restored.First {
-		s.idempotency.addToGeneration(restored.Identity, restored.First, s.idempotency.findRestoredGeneration(restored.AgeMs, retentionMs))
+	if s.legacy != nil {
+		s.legacy.RestoreOutcome(restored, retentionMs)
+		return
 	}
+	s.restoreToTail(restored.Identity, restored.First, archive.ConvertTime(s.restoredSentMs))
 }

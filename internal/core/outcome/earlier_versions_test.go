@@ -14,6 +14,5 @@ func TestIdentityRulesHoldAtEarlierVersions(t *testing.T) {
 		TestIdempotencyKeyIsScopedToItsKey,
 		TestRequestHorizonCoversTransfersInTransit,
 		TestSecondRestoreCancelsNoIgnoredRequestID,
-		TestRestoredIdempotencyKeysKeepTheRestOfTheirRetention,
 	)
 }

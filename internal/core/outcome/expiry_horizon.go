@@ -10,12 +10,13 @@ func (s *State) FindExpiryHorizon(limitMs int64) (horizonMs int64, found bool) {
 	return (s.requests.buckets[count-1].number + 1) * bucketWidthMs, true
 }
 
-// getLatestRequestMs returns about the highest timestamp of a request ID that has or had an outcome, or 0.
-func (s *State) getLatestRequestMs() int64 {
+// GetAppliedRequestHorizonMs returns a time after every request ID that has or had an outcome.
+func (s *State) GetAppliedRequestHorizonMs() int64 {
+	latestMs := s.horizonMs
 	if count := len(s.requests.buckets); count > 0 {
-		return max(s.horizonMs, s.requests.buckets[count-1].number*bucketWidthMs)
+		latestMs = max(latestMs, s.requests.buckets[count-1].number*bucketWidthMs)
 	}
-	return s.horizonMs
+	return latestMs + bucketWidthMs
 }
 
 // CountOutcomesBefore counts the outcomes that an expiry at limitMs would drop.

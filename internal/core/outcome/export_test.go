@@ -2,13 +2,10 @@ package outcome
 
 func (s *State) GetHorizonGaps() []horizonGap { return s.horizonGaps }
 
-func (s *State) GetFutureRequestHorizonMs() int64 { return s.idempotency.futureRequestHorizonMs }
+func (s *State) CountRetainedBytes() int64 { return s.measureUnarchived().MemoryBytes }
 
-func (s *State) HasFutureRequestIDs() bool { return s.idempotency.hasFutureRequestIDs() }
-
-func (s *State) CountIdempotencyBytes() int64 { return s.idempotency.getMemoryBytes() }
+func (s *State) CountSeals() int { return len(s.seals) }
 
 const BucketWidthMs = bucketWidthMs
-const GenerationsPerRetention = generationsPerRetention
 const MaxHorizonGaps = maxHorizonGaps
 const MinHorizonGapMs = minHorizonGapMs

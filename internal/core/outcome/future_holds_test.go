@@ -5,6 +5,7 @@ import (
 
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/outcome"
+	"bunting.example/wqkv/internal/core/stateformat"
 	"bunting.example/wqkv/internal/testsupport/kvtest"
 )
 
@@ -57,9 +58,7 @@ func TestCorrectClocksKeepHoldNotFound(t *testing.T) {
 	c.Shards[0].Execute(command.ExpireArguments{HorizonMs: kvtest.StartMs + outcome.BucketWidthMs}.BuildCommand())
 	c.ExpectOutcome(kvtest.DeriveCommand(command.Void, buildDatedHold(kvtest.StartMs-1), 0), "hold_not_found")
 	c.AdvanceAndReload(kvtest.RetentionMs, 0, true)
-	if horizonMs := c.Shards[0].GetOutcomes().GetFutureRequestHorizonMs(); horizonMs != 0 {
-		t.Errorf("futureRequestHorizonMs is %d, expected 0", horizonMs)
-	}
+	expectNoFutureRequestIDs(c)
 }
 
 // Replicas replay a log without TracksRequestIDs from different checkpoints, and must reach one digest.
@@ -69,8 +68,17 @@ func TestAdvanceWithoutFlagTracksNoRequestID(t *testing.T) {
 	c.ExpectOutcome(kvtest.DeriveCommand(command.Void, hold, 0), "applied")
 	for _, elapsedMs := range []int64{1, kvtest.RetentionMs} {
 		c.AdvanceAndReload(elapsedMs, 0, false)
-		if c.Shards[0].GetOutcomes().HasFutureRequestIDs() {
-			t.Fatalf("the store tracks a request ID at %d ms", c.ClockMs)
+		expectNoFutureRequestIDs(c)
+	}
+}
+
+func expectNoFutureRequestIDs(c *kvtest.Cluster) {
+	c.T.Helper()
+	view := c.Shards[0].OpenView()
+	defer view.Release()
+	for tag := range func(yield stateformat.YieldSection) { view.Outcomes.YieldEarlierTable(yield) } {
+		if tag == stateformat.FutureRequestSection {
+			c.T.Fatalf("the store tracks a request ID at %d ms", c.ClockMs)
 		}
 	}
 }

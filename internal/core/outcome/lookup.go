@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/command"
 )
 
@@ -106,7 +107,7 @@ func (o First) IsPresumedCancellation() bool {
 // record that is gone: that depends on the request ID's timestamp, or else on firstSentMs.
 func (s *State) FindEarlierWrite(digest Digest, firstSentMs int64) (first First, isPending, found, isForgettable bool) {
 	first, isPending, found = s.FindFirstOutcome(&digest)
-	isForgettable = s.idempotency.mayHaveForgottenKey(firstSentMs)
+	isForgettable = s.mayHaveForgottenKey(firstSentMs)
 	if !found && digest.RequestMs != Retained {
 		// A hold, and a transfer whose caller got no answer, outlive their request ID.
 		isForgettable = digest.isFenced || s.IsTimestampExpired(digest.RequestMs) || digest.RequestMs < s.lostHorizonMs
@@ -123,8 +124,10 @@ func (s *State) HasClosing(id Identity) bool {
 
 // RetainOutcome keeps first for idempotency_retention, whatever kind of identity digest has.
 func (s *State) RetainOutcome(digest *Digest, first First) {
-	if s.legacy == nil {
-		s.idempotency.recordSentTime(digest)
+	if s.legacy != nil {
+		s.legacy.AddOutcome(digest.Identity, first)
+		return
 	}
-	s.idempotency.addOutcome(digest.Identity, first)
+	s.hasUndatedRecords = s.hasUndatedRecords || digest.isUndated()
+	s.addToTail(digest.Identity, first, archive.ConvertTime(digest.getIdentityMs()))
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/testsupport/kvtest"
 )
@@ -44,7 +45,8 @@ func TestResolveNeverCancelsForgottenWrite(t *testing.T) {
 	c.Shards[0].Execute(command.ExpireArguments{HorizonMs: kvtest.StartMs + 5000}.BuildCommand())
 	c.ExpectOutcome(kvtest.DeriveCommand(command.Resolve, byID, 0), "expired")
 
-	c.AdvanceClock(kvtest.RetentionMs)
+	c.AdvanceClock(kvtest.RetentionMs / 32)
+	c.AdvanceClock(c.GetLifetimeMs())
 	resolve := kvtest.DeriveCommand(command.Resolve, byKey, 0)
 	for _, resolve.FirstSentMs = range []int64{0, kvtest.StartMs, kvtest.StartMs + kvtest.RetentionMs/5} {
 		c.ExpectOutcome(resolve, "expired")
@@ -55,7 +57,12 @@ func TestResolveNeverCancelsForgottenWrite(t *testing.T) {
 }
 
 func TestIdempotencyKeyLastsForWholeRetention(t *testing.T) {
-	const batchCount, batchSize, intervalMs = 160, 100, 500
+	const batchCount, batchSize, intervalMs = 200, 100, 500
+	// slackCount batches arrive during a 64th of the retention in the table, or during two ticks and a second in the archive.
+	slackCount := int64(5)
+	if kvtest.GetTestVersion(t) >= protocol.Version5 {
+		slackCount = 10
+	}
 	c := kvtest.NewCluster(t, 1, map[string]int64{"a": 0})
 	buildWrite := func(batch, index int) command.Command {
 		return kvtest.WithKey(fmt.Sprint(batch, "/", index), kvtest.BuildAdd("a", 1))
@@ -74,14 +81,14 @@ func TestIdempotencyKeyLastsForWholeRetention(t *testing.T) {
 			c.ReloadShard(0)
 		}
 	}
-	if count, limit := c.Shards[0].Stats().Payments.IdempotencyCount, int64(kvtest.RetentionMs/intervalMs+5)*batchSize; count > limit {
+	if count, limit := c.Shards[0].Stats().Payments.IdempotencyCount, (c.GetLifetimeMs()/intervalMs+slackCount)*batchSize; count > limit {
 		t.Fatalf("%d records remain, expected at most %d", count, limit)
 	}
 	for range 5 {
 		c.AdvanceClock(kvtest.RetentionMs)
 	}
-	if _, hasDeadline := c.Shards[0].GetPayments().GetNextDeadlineMs(kvtest.RetentionMs); hasDeadline || c.Shards[0].GetOutcomes().CountIdempotencyBytes() != 0 {
-		t.Fatalf("the table uses %d bytes (deadline: %v), expected nothing", c.Shards[0].GetOutcomes().CountIdempotencyBytes(), hasDeadline)
+	if _, hasDeadline := c.Shards[0].GetPayments().GetNextDeadlineMs(kvtest.RetentionMs); hasDeadline || c.Shards[0].GetOutcomes().CountRetainedBytes() != 0 {
+		t.Fatalf("the table uses %d bytes (deadline: %v), expected nothing", c.Shards[0].GetOutcomes().CountRetainedBytes(), hasDeadline)
 	}
 }
 
@@ -170,8 +177,19 @@ func measureIdempotencyBytes(t testing.TB, keyCount int, firstVersion, balance i
 	return float64(measureHeapBytes()-before) / float64(keyCount)
 }
 
-func TestIdempotencyKeyUsesUnder56Bytes(t *testing.T) {
+func TestIdempotencyKeyUsesUnder56BytesBeforeVersion5(t *testing.T) {
+	kvtest.RunAtVersion(t, protocol.Version4, checkTableBytes)
+}
+
+func checkTableBytes(t *testing.T) {
 	if size := measureIdempotencyBytes(t, 400_000, 1<<51, 1e12); size >= 56 {
 		t.Fatalf("a key uses %.1f bytes, expected under 56", size)
+	}
+}
+
+// The node's budget counts the bytes of the records, so the index and the unused capacity must be in proportion.
+func TestTailUsesUnder72BytesPerKey(t *testing.T) {
+	if size := measureIdempotencyBytes(t, 400_000, 1<<51, 1e12); size >= 72 {
+		t.Fatalf("a key uses %.1f bytes, expected under 72", size)
 	}
 }

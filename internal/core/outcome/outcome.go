@@ -41,7 +41,8 @@ const (
 	// refundMark names a deferred refund. Its hash is the version of the entry that deferred it.
 	refundMark
 
-	identityBytes = 20
+	// IdentityBytes is the size of an encoded Identity.
+	IdentityBytes = 20
 )
 
 // BuildRefundIdentity returns the identity of the refund to the key with keyHash that the entry with version has deferred.
@@ -63,7 +64,10 @@ func (i Identity) DeriveClosing() Identity {
 	return i
 }
 
-// AppendTo appends the encoding of i, which has identityBytes.
+// IsClosing reports whether i comes from DeriveClosing.
+func (i Identity) IsClosing() bool { return i.check&closingMark != 0 }
+
+// AppendTo appends the encoding of i, which has IdentityBytes.
 func (i Identity) AppendTo(dst []byte) []byte {
 	return binary.LittleEndian.AppendUint32(codec.AppendUint64(codec.AppendUint64(dst, i.Hash), i.KeyHash), i.check)
 }
@@ -90,6 +94,11 @@ type Digest struct {
 // getIdentityMs returns the timestamp of the identity, or 0 if it has none.
 func (d *Digest) getIdentityMs() int64 { return max(d.RequestMs, d.FirstSentMs) }
 
+// isUndated reports whether d is that of an idempotency key without first_sent_at. A closing has the time of its hold.
+func (d *Digest) isUndated() bool {
+	return d.check&(idempotencyKeyMark|closingMark) == idempotencyKeyMark && d.FirstSentMs == 0
+}
+
 // AppendTimestamp appends RequestMs and FirstSentMs as one number, since a digest has at most one of them.
 func (d *Digest) AppendTimestamp(dst []byte) []byte {
 	return binary.AppendVarint(dst, d.RequestMs-d.FirstSentMs)
@@ -102,7 +111,7 @@ func (d *Digest) ReadTimestamp(reader *codec.Reader) {
 	d.FirstSentMs = d.RequestMs - number
 }
 
-// Retained is the RequestMs of a digest whose outcome belongs in the idempotency table.
+// Retained is the RequestMs of a digest whose outcome is retained: it belongs in the archive.
 const Retained = -1
 
 // First is what both tables keep of a result.
@@ -125,20 +134,21 @@ func (o First) FillResult(result *command.Result) {
 
 const (
 	// wideFingerprintBit, in the byte of the reason, announces the high half of the fingerprint. It needs protocol version 4.
-	wideFingerprintBit   = 0x80
-	maxOutcomeFieldBytes = 1 + 4 + 2*binary.MaxVarintLen64
+	wideFingerprintBit = 0x80
+	// MaxFieldBytes bounds what First.AppendFields appends.
+	MaxFieldBytes = 1 + 4 + 2*binary.MaxVarintLen64
 )
 
 // AppendTo appends the encoding of o.
 func (o First) AppendTo(dst []byte) []byte {
-	return o.appendFields(binary.LittleEndian.AppendUint32(dst, uint32(o.Fingerprint)))
+	return o.AppendFields(binary.LittleEndian.AppendUint32(dst, uint32(o.Fingerprint)))
 }
 
 // ReadFirst reads what First.AppendTo wrote.
-func ReadFirst(reader *codec.Reader) First { return readOutcomeFields(readUint32(reader), reader) }
+func ReadFirst(reader *codec.Reader) First { return ReadFields(readUint32(reader), reader) }
 
-// appendFields appends all but the low half of the fingerprint.
-func (o First) appendFields(dst []byte) []byte {
+// AppendFields appends all but the low half of the fingerprint.
+func (o First) AppendFields(dst []byte) []byte {
 	if highHalf := uint32(o.Fingerprint >> 32); highHalf == 0 {
 		dst = append(dst, byte(o.Reason))
 	} else {
@@ -147,7 +157,8 @@ func (o First) appendFields(dst []byte) []byte {
 	return binary.AppendVarint(binary.AppendUvarint(dst, o.Version), o.Balance)
 }
 
-func readOutcomeFields(lowHalf uint32, reader *codec.Reader) First {
+// ReadFields reads what First.AppendFields wrote.
+func ReadFields(lowHalf uint32, reader *codec.Reader) First {
 	fingerprint, reason := uint64(lowHalf), reader.Byte()
 	if reason&wideFingerprintBit != 0 {
 		fingerprint |= uint64(readUint32(reader)) << 32
@@ -157,8 +168,8 @@ func readOutcomeFields(lowHalf uint32, reader *codec.Reader) First {
 
 // appendOutcomePrefix appends all of an outcome except its value of valueBytes, which must follow.
 func appendOutcomePrefix(dst []byte, hash uint64, first First, valueBytes int) []byte {
-	var buffer [maxOutcomeFieldBytes]byte
-	fields := first.appendFields(buffer[:0])
+	var buffer [MaxFieldBytes]byte
+	fields := first.AppendFields(buffer[:0])
 	dst = binary.LittleEndian.AppendUint32(codec.AppendUint64(dst, hash), uint32(first.Fingerprint))
 	return append(binary.AppendUvarint(dst, uint64(len(fields)+valueBytes)), fields...)
 }
@@ -190,7 +201,7 @@ func (o storedOutcome) identity() uint64 { return binary.LittleEndian.Uint64(o) 
 func (o storedOutcome) decode() First {
 	reader := codec.NewReader(o[outcomeHeaderBytes:])
 	reader.Uvarint()
-	return readOutcomeFields(binary.LittleEndian.Uint32(o[8:]), &reader)
+	return ReadFields(binary.LittleEndian.Uint32(o[8:]), &reader)
 }
 
 // readUint32 reads four bytes in little-endian order.

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"bunting.example/wqkv/internal/base/linearhash"
 	"bunting.example/wqkv/internal/base/sliceutil"
 )
 
@@ -32,7 +33,7 @@ const (
 type bloomFilter [64]uint64
 
 func (f *bloomFilter) locateBits(identity uint64) (word *uint64, mask uint64) {
-	return &f[identity>>58], getFilterMask(identity)
+	return &f[identity>>58], linearhash.GetFilterMask(identity)
 }
 
 func (f *bloomFilter) addIdentity(identity uint64) {
@@ -95,7 +96,7 @@ type bucket struct {
 func (b *bucket) splitSegment() {
 	count := len(b.segments)
 	highBit := bits.Len(uint(count)) - 1
-	source := &b.segments[findParentIndex(count)]
+	source := &b.segments[linearhash.FindParentIndex(count)]
 	var sizes [2]int
 	for current := range iterateOutcomes(source.data) {
 		sizes[current.identity()>>highBit&1] += len(current)
@@ -135,7 +136,7 @@ func (t *outcomeTable) findOutcome(digest *Digest) storedOutcome {
 		return nil
 	}
 	segments := t.buckets[index].segments
-	candidates := &segments[findSegmentIndex(digest.Hash, len(segments))]
+	candidates := &segments[linearhash.FindSegmentIndex(digest.Hash, len(segments))]
 	if candidates.filter != nil && !candidates.filter.mayContain(digest.Hash) {
 		return nil
 	}
@@ -155,7 +156,7 @@ func (t *outcomeTable) addOutcome(bucketNumber int64, prefix storedOutcome, valu
 	}
 	owner := &t.buckets[index]
 	t.bucketBytes -= owner.memoryBytes
-	target := &owner.segments[findSegmentIndex(prefix.identity(), len(owner.segments))]
+	target := &owner.segments[linearhash.FindSegmentIndex(prefix.identity(), len(owner.segments))]
 	owner.memoryBytes -= target.getMemoryBytes()
 	target.appendOutcome(prefix, value)
 	owner.memoryBytes += target.getMemoryBytes()

@@ -3,7 +3,7 @@
 //
 // A write takes effect at most once because its identity has at most one record. The record is,
 // in this order over time: a transfer in transit or an open hold, if the write is one; then its
-// first outcome, in the outcome table for a request ID and in the idempotency table otherwise.
+// first outcome, in the outcome table for a request ID and otherwise *retained*, in the archive.
 // A Resolve that finds no record writes one, so that the write can never apply.
 package outcome
 
@@ -27,10 +27,10 @@ type OpenWrites interface {
 
 // State is not safe for concurrent use; its views are.
 type State struct {
-	// requests has the outcomes of request IDs, and idempotency all others.
-	requests    outcomeTable
-	idempotency idempotencyTable
+	// requests has the outcomes of request IDs, and the archive all others.
+	requests outcomeTable
 	archiveState
+	retentionState
 	requestHorizon
 	// version7HorizonMs is above the timestamp of every UUIDv7 that an old backup, from which the shard descends, has applied.
 	// It is 0 until the shard has received Horizons.
@@ -40,6 +40,8 @@ type State struct {
 	// mayHaveUnkeyedRecords is false only if no key that has a secret has a record under an unkeyed identity.
 	mayHaveUnkeyedRecords bool
 	unkeyed               UnkeyedIdentities
+	// table is nil from protocol version 5 on, unless it has records.
+	table EarlierTable
 	// legacy is nil from protocol version 5 on.
 	legacy LegacyRules
 	// secrets belongs to the store, and is only read here.
@@ -52,47 +54,49 @@ type State struct {
 func NewState(secrets *secret.Ranges) *State { return &State{secrets: secrets} }
 
 // SetOpenWrites completes a new state. It is no parameter of NewState, because the payments need the state too.
-func (s *State) SetOpenWrites(openWrites OpenWrites) {
-	s.openWrites = openWrites
-	s.idempotency.keepsHoldWithClosing = s.keepsHoldWithClosing
-	s.idempotency.isInTransit = func(id Identity) bool {
-		_, found := openWrites.FindTransferOutcome(id)
-		return found
-	}
-}
+func (s *State) SetOpenWrites(openWrites OpenWrites) { s.openWrites = openWrites }
 
 // CountRequestOutcomes returns the number of outcomes of request IDs.
 func (s *State) CountRequestOutcomes() int64 { return s.requests.outcomeCount }
 
-// CountRetainedOutcomes returns about the number of the other outcomes, those in files included.
+// Size describes a set of outcomes in memory.
+type Size struct {
+	// DataBytes is equal on equal replicas. MemoryBytes includes unused capacity.
+	RecordCount, DataBytes, MemoryBytes int64
+}
+
+func (s Size) add(other Size) Size {
+	return Size{s.RecordCount + other.RecordCount, s.DataBytes + other.DataBytes, s.MemoryBytes + other.MemoryBytes}
+}
+
+// measureUnarchived returns the size of the retained outcomes that are in no file.
+func (s *State) measureUnarchived() Size {
+	size := s.tail.getSize()
+	if s.table != nil {
+		size = size.add(s.table.GetSize())
+	}
+	if s.frozen != nil {
+		size = size.add(s.frozen.records.getSize())
+	}
+	return size
+}
+
+// CountRetainedOutcomes returns about the number of the retained outcomes, those in files included.
 func (s *State) CountRetainedOutcomes() int64 {
-	recordCount, _, _ := s.countUnarchived()
-	return s.idempotency.recordCount + recordCount + s.archivedCount
+	return s.measureUnarchived().RecordCount + s.archivedCount
 }
 
 // CountDataBytes returns the size of the outcomes that are in no file. It is equal on equal replicas.
-func (s *State) CountDataBytes() int64 {
-	_, dataBytes, _ := s.countUnarchived()
-	return s.requests.dataBytes + s.idempotency.dataBytes + dataBytes
-}
+func (s *State) CountDataBytes() int64 { return s.requests.dataBytes + s.measureUnarchived().DataBytes }
 
 // CountMemoryBytes returns the allocated memory, unused capacity included.
 func (s *State) CountMemoryBytes() int64 {
-	_, _, memoryBytes := s.countUnarchived()
-	return s.requests.getMemoryBytes() + s.idempotency.getMemoryBytes() + memoryBytes
+	return s.requests.getMemoryBytes() + s.measureUnarchived().MemoryBytes
 }
 
 // HasAnswered reports whether any write or Resolve has had an outcome. An expiry raises a horizon, so this stays true.
 func (s *State) HasAnswered() bool {
-	return s.requests.outcomeCount > 0 || s.CountRetainedOutcomes() > 0 || s.horizonMs > 0 || s.idempotency.mayHaveForgottenKey(0)
-}
-
-// GetIdempotencyHorizonMs returns the wall time after which every first send of an idempotency key still has its record.
-func (s *State) GetIdempotencyHorizonMs() int64 { return s.idempotency.horizonMs }
-
-// RaiseIdempotencyHorizon records that idempotency keys that were first sent before horizonMs may lack their record.
-func (s *State) RaiseIdempotencyHorizon(horizonMs int64) {
-	s.idempotency.horizonMs = max(s.idempotency.horizonMs, horizonMs)
+	return s.requests.outcomeCount > 0 || s.CountRetainedOutcomes() > 0 || s.horizonMs > 0 || s.mayHaveForgottenKey(0)
 }
 
 // GetLostHorizonMs returns a time after every request ID that a restore may have lost, or 0.

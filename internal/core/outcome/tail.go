@@ -20,8 +20,8 @@ import (
 const (
 	tailHeaderBytes = 13
 	// bodyIdentityBytes is the part of an Identity besides its Hash.
-	bodyIdentityBytes  = identityBytes - 8
-	maxTailRecordBytes = tailHeaderBytes + bodyIdentityBytes + 4 + maxOutcomeFieldBytes
+	bodyIdentityBytes  = IdentityBytes - 8
+	maxTailRecordBytes = tailHeaderBytes + bodyIdentityBytes + 4 + MaxFieldBytes
 
 	// chunkBytes bounds what the growth of a log copies. It is part of the digest.
 	chunkBits  = 14
@@ -210,6 +210,7 @@ func (t *tail) loadChunk(data []byte) bool {
 	return true
 }
 
-func (t *tail) getMemoryBytes() int64 {
-	return t.capacityBytes + int64(len(t.slots))*8 + int64(cap(t.log))*int64(unsafe.Sizeof([]byte(nil)))
+func (t *tail) getSize() Size {
+	memoryBytes := t.capacityBytes + int64(len(t.slots))*8 + int64(cap(t.log))*int64(unsafe.Sizeof([]byte(nil)))
+	return Size{RecordCount: t.recordCount, DataBytes: t.dataBytes, MemoryBytes: memoryBytes}
 }

@@ -20,7 +20,7 @@ func (c *timedCluster) applyUndatedDebit(leadMs int64) command.Command {
 
 func (c *timedCluster) expectOnlyNewWriteApplies(resend command.Command) {
 	c.T.Helper()
-	c.expectRecordCount(0)
+	c.expectNoRecords()
 	c.ExpectOutcome(resend, "expired")
 	c.ExpectOutcome(buildDated("new", c.getTimeMs(), kvtest.BuildAdd("a", -1)), "applied")
 }
@@ -29,7 +29,7 @@ func TestKeyForgottenBeforeVersion5IsRefusedWithFirstSend(t *testing.T) {
 	for _, wallErrorMs := range []int64{0, yearMs} {
 		c := &timedCluster{Cluster: newVersion4Cluster(t), wallErrorMs: wallErrorMs}
 		resend := c.applyUndatedDebit(0)
-		c.passTime(kvtest.RetentionMs)
+		c.passTime(kvtest.LifetimeMs)
 		c.Shards[0].Execute(command.SetVersionArguments{Version: protocol.Version5, UnixMs: c.getTimeMs()}.BuildCommand())
 		c.ReloadShard(0)
 		c.expectOnlyNewWriteApplies(resend)
@@ -42,13 +42,13 @@ func TestUndatedKeyForgottenAfterRestoreIsRefusedWithFirstSend(t *testing.T) {
 	c.passTime(kvtest.RetentionMs / 2)
 	c.restoreBackup(c.getTimeMs(), c.getTimeMs())
 	c.ExpectOutcome(resend, "applied")
-	c.passTime(kvtest.RetentionMs * 3 / 4)
+	c.passTime(kvtest.LifetimeMs)
 	c.expectOnlyNewWriteApplies(resend)
 }
 
 func TestUndatedKeyIsRefusedWithFirstSendOfFastClock(t *testing.T) {
 	c := newTimedCluster(t)
 	resend := c.applyUndatedDebit(kvtest.RetentionMs / 16)
-	c.passTime(kvtest.RetentionMs)
+	c.passTime(kvtest.LifetimeMs)
 	c.expectOnlyNewWriteApplies(resend)
 }

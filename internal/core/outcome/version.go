@@ -4,12 +4,41 @@ import (
 	"math"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/stateformat"
 )
 
-// LegacyRules are the rules for the entries before a shard's SetVersion. Package kv/legacy implements them.
+// EarlierTable has the retained outcomes from before a shard's SetVersion. Each Freeze then takes some of them into the
+// archive. Package kv/legacy implements it.
+type EarlierTable interface {
+	// FindOutcome returns the newest record of id.
+	FindOutcome(id Identity) (first First, found bool)
+	// TakeSegment removes a few records from a table that has any, and returns them. Those of one hash are together, oldest first.
+	TakeSegment() []Record
+	// TakeHash removes the records with hash, and returns them oldest first.
+	TakeHash(hash uint64) []Record
+	// Clear frees a table that has no records left.
+	Clear()
+	GetSize() Size
+	// OpenView returns the table's frozen state. clockMs is the shard's clock.
+	OpenView(clockMs int64) EarlierTableView
+}
+
+// EarlierTableView is a frozen EarlierTable.
+type EarlierTableView interface {
+	YieldSections(yield stateformat.YieldSection) bool
+	// YieldRecords yields the unexpired records, and returns false once yield has. isInTransit finds the closings that have no record yet.
+	YieldRecords(isInTransit func(Identity) bool, yield func(Record) bool) bool
+}
+
+// LegacyRules add to an EarlierTable and expire its records, for the entries before a shard's SetVersion.
+// The last four methods replace those of State.
 type LegacyRules interface {
-	// KeepsHoldWithClosing reports whether the record of a hold stays for as long as that of its closing.
-	KeepsHoldWithClosing() bool
+	EarlierTable
+	AddOutcome(id Identity, first First)
+	RestoreOutcome(restored Record, retentionMs int64)
+	AdvanceRetention(advance command.AdvanceArguments, clockMs, uncertaintyMs int64)
+	GetRetentionDeadlineMs(retentionMs int64) int64
+	GetRetentionEndMs(retentionMs int64) int64
 }
 
 // UnkeyedIdentities computes the digests of protocol versions 1 to 3, which have no secret. Only their hashes are
@@ -28,6 +57,7 @@ type UnkeyedIdentities interface {
 // SetLegacyRules completes a new state, whose shard has not applied a SetVersion.
 func (s *State) SetLegacyRules(rules LegacyRules, unkeyed UnkeyedIdentities) {
 	s.legacy = rules
+	s.table = rules
 	s.unkeyed = unkeyed
 	s.mayHaveUnkeyedRecords = true
 }
@@ -38,13 +68,20 @@ func (s *State) DropLegacyRules() {
 	s.mayHaveUnkeyedRecords = false
 }
 
-// ConvertToVersion5 follows DropLegacyRules when the shard applies its SetVersion.
-func (s *State) ConvertToVersion5(arguments command.SetVersionArguments) {
+// ConvertToVersion5 follows DropLegacyRules when the shard applies its SetVersion. forgottenHoldHorizonMs is after
+// the request ID of every forgotten hold that the idempotency horizon does not cover.
+func (s *State) ConvertToVersion5(arguments command.SetVersionArguments, forgottenHoldHorizonMs int64) {
 	s.SuspectUnkeyedRecords()
-	s.boundUndatedHolds()
+	// The records of the holds that are closed by now have no timestamp, and before version 4 no bound either.
+	s.earlierHoldHorizonMs = forgottenHoldHorizonMs
+	if s.horizonMs != 0 || s.requests.outcomeCount > 0 {
+		s.earlierHoldHorizonMs = max(s.earlierHoldHorizonMs, s.GetAppliedRequestHorizonMs())
+	}
+	s.hasUndatedRecords = s.hasEarlierRecords()
+	s.ReleaseEmptyTable()
 	// The keys that are already forgotten can be resent with a first_sent_at from now on. All were sent before
 	// this entry, so a horizon that wrong clocks or a restore have put in the future need refuse no new write.
-	s.idempotency.sentHorizonMs = min(s.idempotency.horizonMs, arguments.UnixMs)
+	s.sentHorizonMs = min(s.idempotencyHorizonMs, arguments.UnixMs)
 }
 
 // SuspectUnkeyedRecords makes every later write look up its unkeyed identity too, unless the shard has no record.
@@ -60,8 +97,4 @@ func (s *State) CheckRestoredFingerprint(fingerprint uint64) {
 	if fingerprint <= math.MaxUint32 {
 		s.mayHaveUnkeyedRecords = true
 	}
-}
-
-func (s *State) keepsHoldWithClosing() bool {
-	return s.legacy == nil || s.legacy.KeepsHoldWithClosing()
 }

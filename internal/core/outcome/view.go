@@ -1,8 +1,6 @@
 package outcome
 
 import (
-	"slices"
-
 	"github.com/zeebo/xxh3"
 
 	"bunting.example/wqkv/internal/core/command"
@@ -16,10 +14,9 @@ type View struct {
 	buckets           []bucketView
 	// listsUnkeyedRecords is State.mayHaveUnkeyedRecords, which goes without saying below protocol version 5.
 	listsUnkeyedRecords bool
-	// clockMs is the shard's clock, on which the generations age.
-	clockMs     int64
-	generations generations
-	segments    [][]byte
+	retentionState
+	// table is nil from protocol version 5 on, unless it has records.
+	table EarlierTableView
 	archiveView
 }
 
@@ -35,15 +32,12 @@ func (s *State) OpenView(clockMs int64) View {
 		version7HorizonMs: s.version7HorizonMs,
 		lostHorizonMs:     s.lostHorizonMs,
 		buckets:           s.requests.freezeBuckets(),
-		clockMs:           clockMs,
+		retentionState:    s.retentionState,
 		archiveView:       s.openView(),
-		generations:       s.idempotency.generations,
-		segments:          make([][]byte, len(s.idempotency.segments)),
 	}
 	view.listsUnkeyedRecords = s.mayHaveUnkeyedRecords && s.legacy == nil
-	view.generations.seals = slices.Clone(view.generations.seals)
-	for index := range view.segments {
-		view.segments[index] = s.idempotency.segments[index].data
+	if s.table != nil {
+		view.table = s.table.OpenView(clockMs)
 	}
 	return view
 }
@@ -69,7 +63,7 @@ func (t *outcomeTable) freezeBuckets() []bucketView {
 func (s *View) GetHorizonMs() int64 { return s.horizonMs }
 
 // GetIdempotencyHorizonMs returns the HorizonMs that every shard of a restored cluster needs; use the highest of all shards.
-func (s *View) GetIdempotencyHorizonMs() int64 { return s.generations.horizonMs }
+func (s *View) GetIdempotencyHorizonMs() int64 { return s.idempotencyHorizonMs }
 
 // FindRequestHorizonMs returns a time after every request ID that has or had an outcome, without those of IterateRequestOutcomes(fromMs).
 func (s *View) FindRequestHorizonMs(fromMs int64) int64 {

@@ -5,11 +5,9 @@ package outcome
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
-	"slices"
 
 	"bunting.example/wqkv/internal/base/codec"
-	"bunting.example/wqkv/internal/base/sliceutil"
+	"bunting.example/wqkv/internal/base/linearhash"
 	"bunting.example/wqkv/internal/core/stateformat"
 )
 
@@ -53,7 +51,7 @@ func (t *outcomeTable) readBucket(reader *stateformat.BlockReader) error {
 		}
 		validBytes := 0
 		for current := range iterateOutcomes(data) {
-			if findSegmentIndex(current.identity(), int(segmentCount)) == index {
+			if linearhash.FindSegmentIndex(current.identity(), int(segmentCount)) == index {
 				validBytes += len(current)
 				loaded.outcomeCount++
 			}
@@ -83,53 +81,9 @@ func (s *View) YieldHorizons(yield stateformat.YieldSection) bool {
 	return stateformat.YieldRuns(stateformat.HorizonGapSection, s.horizonGaps, horizonGap.appendTo, yield)
 }
 
-// YieldIdempotencyTable yields the clock with the generations, and then the segments.
-func (s *View) YieldIdempotencyTable(yield stateformat.YieldSection) bool {
-	hasClock := s.clockMs != 0 || len(s.segments) > 0 || s.generations.horizonMs != 0 || len(s.generations.seals) > 0
-	if hasClock && !yield(stateformat.ClockSection, s.encodeClock()) {
-		return false
-	}
-	if s.generations.hasFutureRequestIDs() && !yield(stateformat.FutureRequestSection, s.generations.encodeFutureRequestHorizons()) {
-		return false
-	}
-	sentHorizon := s.generations.encodeSentHorizon()
-	if sentHorizon != nil && !yield(stateformat.SentHorizonSection, sentHorizon) {
-		return false
-	}
-	for _, data := range s.segments {
-		if !yield(stateformat.IdempotencySection, data) {
-			return false
-		}
-	}
-	return true
-}
-
-func (s *View) encodeClock() []byte {
-	g := &s.generations
-	encoded := codec.AppendBool(codec.AppendBool(nil, g.hasUnsealed), g.needsSweep)
-	for _, field := range [...]int64{s.clockMs, g.horizonMs, int64(g.current), int64(g.sweepCursor), int64(len(s.segments))} {
-		encoded = binary.AppendUvarint(encoded, uint64(field))
-	}
-	for _, seal := range g.seals {
-		encoded = binary.AppendVarint(binary.AppendVarint(encoded, seal.clockMs), seal.unixMs)
-	}
-	return encoded
-}
-
-// LoadClock reads the generations from a stateformat.ClockSection, and returns the shard's clock, which it also has.
-func (s *State) LoadClock(fields *codec.Reader) (clockMs int64) {
-	table := &s.idempotency
-	table.hasUnsealed = fields.Bool()
-	table.needsSweep = fields.Bool()
-	clockMs = int64(fields.Count(math.MaxInt64))
-	table.horizonMs = int64(fields.Count(math.MaxInt64))
-	table.current = uint16(fields.Count(math.MaxUint16))
-	table.sweepCursor = fields.Count(math.MaxInt32)
-	table.loadingCount = fields.Count(math.MaxInt32)
-	for fields.Len() > 0 {
-		table.seals = append(table.seals, generationSeal{clockMs: fields.Varint(), unixMs: fields.Varint()})
-	}
-	return clockMs
+// YieldEarlierTable yields the sections of the EarlierTable.
+func (s *View) YieldEarlierTable(yield stateformat.YieldSection) bool {
+	return s.table == nil || s.table.YieldSections(yield)
 }
 
 // LoadSection reads a section, or returns false if tag belongs to another package.
@@ -141,46 +95,12 @@ func (s *State) LoadSection(tag stateformat.SectionTag, fields *codec.Reader) bo
 		s.lostHorizonMs = fields.Varint()
 	case stateformat.Version7HorizonSection:
 		s.version7HorizonMs = fields.Varint()
-	case stateformat.SentHorizonSection:
-		s.idempotency.readSentHorizon(fields)
+	case stateformat.RetentionSection:
+		s.readRetention(fields)
 	case stateformat.HorizonGapSection:
 		s.readHorizonGaps(fields)
-	case stateformat.FutureRequestSection:
-		s.idempotency.readFutureRequestHorizons(fields)
-	case stateformat.IdempotencySection:
-		if !s.idempotency.loadSegment(fields.Take(fields.Len())) {
-			fields.Fail()
-		}
 	default:
 		return s.loadArchiveSection(tag, fields)
 	}
 	return true
-}
-
-// loadSegment appends a segment, and reports whether it is expected and addresses all its records.
-func (t *idempotencyTable) loadSegment(data []byte) bool {
-	index, validBytes := len(t.segments), 0
-	if index >= t.loadingCount {
-		return false
-	}
-	for current := range iterateRetained(data) {
-		if findSegmentIndex(current.getHash(), t.loadingCount) == index {
-			validBytes += len(current)
-		}
-	}
-	t.segments = append(t.segments, retainedSegment{})
-	t.replaceSegment(index, sliceutil.ReallocateBytes(data, len(data)))
-	if len(t.segments) == t.loadingCount {
-		t.segments = slices.Clone(t.segments) // drops the capacity that append added
-	}
-	return validBytes == len(data)
-}
-
-// FinishLoad follows the last section, and fails unless the idempotency table is complete.
-func (s *State) FinishLoad() error {
-	table := &s.idempotency
-	if len(table.segments) != table.loadingCount || table.sweepCursor > len(table.segments) {
-		return fmt.Errorf("%w: the idempotency table has %d segments, expected %d", stateformat.ErrCorrupt, len(table.segments), table.loadingCount)
-	}
-	return nil
 }

@@ -133,12 +133,14 @@ func (s *State) GetHoldFirstSentMs(closing *command.Command) int64 {
 // closeMissingHold answers a closing whose hold is neither open nor closed. A rejection is final, so it cancels a hold
 // that is still on its way. A hold that may have been lost must stay open to its resend, so its closing gets no outcome.
 func (s *State) closeMissingHold(closing *command.Command, digest outcome.Digest, result *command.Result) {
-	first, _, found, isForgettable := s.outcomes.FindEarlierWrite(digest, closing.FirstSentMs)
+	first, isPending, found, isForgettable := s.outcomes.FindEarlierWrite(digest, closing.FirstSentMs)
+	// The record of an applied write may be that of a hold whose closing was in a file that is lost.
+	mayHaveClosed := found && !isPending && first.Reason == command.ReasonNone && s.outcomes.IsBelowSentHorizon(closing.FirstSentMs)
 	switch {
 	case !closing.HasIdempotencyKey() && s.mayHaveLostClosing(digest):
 		refuseLostClosing(result)
 		return
-	case (!found || first.IsPresumedCancellation()) && isForgettable && closing.HasIdempotencyKey():
+	case (!found || first.IsPresumedCancellation() || mayHaveClosed) && isForgettable && closing.HasIdempotencyKey():
 		result.SetError(command.StatusExpired, "idempotency_key has no hold, and a restore or idempotency_retention may have removed one: "+
 			"if it is recent, resend it first or pass its first_sent_at; otherwise reconcile it by reading")
 		return

@@ -11,7 +11,7 @@ import (
 )
 
 // AnswerClosedHold reports whether the identity of hold has a closing, but no open hold and no outcome, and then sets *result.
-// In the log, such a request would open a second hold. Only a shard that was below protocol version 4 has such a closing.
+// Below protocol version 5, such a request would open a second hold if it were logged.
 func (s *State) AnswerClosedHold(hold *command.Command, check command.Check, result *command.Result) bool {
 	s.outcomes.BeginCheck(check)
 	defer s.outcomes.EndCheck()
@@ -21,9 +21,14 @@ func (s *State) AnswerClosedHold(hold *command.Command, check command.Check, res
 	}
 	_, _, found, _ := s.outcomes.FindEarlierWrite(digest, 0)
 	if !found {
-		result.SetError(command.StatusExpired, "the hold with this identity is closed, and its first outcome is forgotten: repeat its Capture or Void")
+		RefuseClosedHold(result)
 	}
 	return !found
+}
+
+// RefuseClosedHold answers a hold whose identity has a closing, and no record of its own.
+func RefuseClosedHold(result *command.Result) {
+	result.SetError(command.StatusExpired, "the hold with this identity is closed, and its first outcome is forgotten: repeat its Capture or Void")
 }
 
 // RefuseClosing reports whether closing names the hold of another key, by an unkeyed identity, and then sets *result.

@@ -88,7 +88,7 @@ func (m *paymentMachine) collectRecords(visitKey func(key, value []byte), visitR
 	}
 	for index, view := range views {
 		view.Range(func(key, value []byte, _ uint64) bool { visitKey(key, value); return true })
-		for record := range view.IterateRecords {
+		for record := range m.Shards[index].IterateBackup(view) {
 			visitRecord(record)
 		}
 		for _, unsettled := range view.Payments.GetTransfers() {

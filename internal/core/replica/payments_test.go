@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
-	"bunting.example/wqkv/internal/core/payment"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/shard"
 )
@@ -15,12 +14,9 @@ func (n *node) SendCredit(quorum.ShardID, *command.Command) { panic("unexpected 
 
 func (n *node) GetStampMs() int64 { return 0 }
 
-func (n *node) GetIdempotencyRetention() time.Duration { return 0 }
-func (n *node) IsTimeSettled() bool                    { return true }
+func (n *node) GetRetention() shard.Retention { return shard.Retention{} }
 
-func (n *node) GetUnixMs() int64 { return 0 }
-
-func (n *node) ReadWallTime() payment.WallTime { return payment.WallTime{} }
+func (n *node) ReadWallTime() shard.ClusterTime { return shard.ClusterTime{} }
 
 func (n *node) GetAnchorBootID() uint64 { return 0 }
 

@@ -1,34 +1,36 @@
 package shard
 
 import (
-	"math"
 	"time"
 
-	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/outcome"
+	"bunting.example/wqkv/internal/core/payment"
 )
 
-// unsettledRetentionFactor lengthens the retention while the cluster's time is not settled. An expiry is safe then, but
-// that of an undated key stops all cancellations until the clocks agree, so a brief disagreement must expire nothing.
-const unsettledRetentionFactor = 2
-
-// getRetentionMs returns the retention that an Advance applies now, or 0 until the node has a map.
-func (s *Shard) getRetentionMs() int64 {
-	retention := s.env.Host.GetIdempotencyRetention()
-	switch {
-	case retention == 0 || s.env.Host.IsTimeSettled():
-		return retention.Milliseconds()
-	case s.getVersion() < protocol.Version5:
-		// An expiry would record for good up to which wall time keys are forgotten: with a slow
-		// clock Resolve would cancel applied writes, and with a fast one none at all.
-		return time.Duration(math.MaxInt64).Milliseconds()
-	}
-	return unsettledRetentionFactor * retention.Milliseconds()
+// Retention is what the cluster map says about forgetting idempotency keys.
+type Retention struct {
+	// Duration is idempotency_retention, or 0 until the node has a map.
+	Duration          time.Duration
+	RequiresFirstSend bool
 }
 
-// getAdvanceUnixMs returns the wall time by which an Advance dates the keys that it expires, or 0 if none can be trusted.
-func (s *Shard) getAdvanceUnixMs() int64 {
-	if s.getVersion() >= protocol.Version5 && !s.env.Host.IsTimeSettled() {
-		return 0
+// ClusterTime is one reading of the nodes' wall clocks.
+type ClusterTime struct {
+	// WallTime is by the clocks that answer, whether or not they agree.
+	payment.WallTime
+	// AgreedMs is the time of the fastest clock that last agreed, or 0 if the clocks do not agree.
+	// It ignores a jump of all clocks for as long as request expiry does.
+	AgreedMs int64
+	// IsSettled means that the clocks agree, and that AgreedMs ignores no jump forward.
+	IsSettled bool
+}
+
+// getRetentionMs returns the retention that an Advance applies now, or 0 until the node has a map. An expiry records
+// for good up to which wall time keys are forgotten, so nothing expires while that time is in doubt.
+func (s *Shard) getRetentionMs() int64 {
+	retention := s.env.Host.GetRetention().Duration
+	if retention != 0 && !s.env.Host.ReadWallTime().IsSettled {
+		return outcome.UnlimitedRetentionMs
 	}
-	return s.env.Host.GetUnixMs()
+	return retention.Milliseconds()
 }

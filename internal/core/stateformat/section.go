@@ -39,7 +39,8 @@ const (
 	UnkeyedRecordsSection  SectionTag = 33
 	DatedHoldSection       SectionTag = 36
 	WallOffsetSection      SectionTag = 37
-	SentHorizonSection     SectionTag = 40
+	ShardClockSection      SectionTag = 38
+	RetentionSection       SectionTag = 40
 	Version7HorizonSection SectionTag = 41
 )
 

@@ -16,7 +16,9 @@ import (
 
 const (
 	RetentionMs = 64_000
-	StartMs     = 1 << 40
+	// LifetimeMs is the time after which the records of one AdvanceClock have expired at every protocol version.
+	LifetimeMs = RetentionMs * 5 / 4
+	StartMs    = 1 << 40
 )
 
 // Cluster is the data shards of a cluster. Its methods do what their leaders would.
@@ -63,6 +65,14 @@ func buildSecretRange(index, shardCount int, seed byte) secret.Range {
 	own := secret.Range{Secret: secret.Secret{seed, byte(index)}}
 	own.FirstHash, own.LastHash = command.GetHashRange(quorum.ShardID(index+1), shardCount)
 	return own
+}
+
+// GetLifetimeMs is LifetimeMs, or less for the table of an earlier protocol version.
+func (c *Cluster) GetLifetimeMs() int64 {
+	if c.Shards[0].GetVersion() < protocol.Version5 {
+		return RetentionMs
+	}
+	return LifetimeMs
 }
 
 // StampShards starts a new term in every shard.
@@ -162,7 +172,7 @@ func (c *Cluster) AdvanceClock(elapsedMs int64) {
 	for _, step := range []int64{0, elapsedMs} {
 		c.ClockMs += step
 		for _, shard := range c.Shards {
-			shard.Execute(command.AdvanceArguments{ClockMs: c.ClockMs, RetentionMs: RetentionMs, UnixMs: StartMs + c.ClockMs}.BuildCommand())
+			shard.ExecuteAdvance(command.AdvanceArguments{ClockMs: c.ClockMs, RetentionMs: RetentionMs, UnixMs: StartMs + c.ClockMs})
 			for _, release := range shard.GetPayments().ListReleases(1000) {
 				shard.Execute(release)
 			}
@@ -235,7 +245,7 @@ func (c *Cluster) AdvanceAndReload(elapsedMs, leadMs int64, tracksRequestIDs boo
 	advance := command.AdvanceArguments{ClockMs: c.ClockMs, RetentionMs: RetentionMs, UnixMs: StartMs + c.ClockMs + leadMs}
 	advance.SetAnchor(command.ClockAnchor{BootID: 1}, 0)
 	advance.SetWallTime(command.WallTime{UnixMs: advance.UnixMs, TracksRequestIDs: tracksRequestIDs})
-	c.Shards[0].Execute(advance.BuildCommand())
+	c.Shards[0].ExecuteAdvance(advance)
 	c.ReloadShard(0)
 }
 
@@ -360,7 +370,9 @@ func (c *Cluster) RestoreInto(shardCount int, firstSteps ...command.Command) {
 	}
 	for _, shard := range previous {
 		view := shard.OpenView()
-		view.IterateRecords(restoreRecord)
+		for record := range shard.IterateBackup(view) {
+			restoreRecord(record)
+		}
 		view.Range(func(key, value []byte, _ uint64) bool {
 			c.Execute(command.Command{
 				Kind: command.Import, Key: key, Value: value, RequestID: command.NewRequestID(),

@@ -26,6 +26,7 @@ type Reporter interface {
 type Shard struct {
 	*kv.Store
 	Index uint64
+	Files Files
 }
 
 // NewShard returns an empty shard of a new cluster, with one secret for all keys.
@@ -50,10 +51,16 @@ func BuildSetVersion() command.Command {
 	return command.SetVersionArguments{Version: protocol.Latest}.BuildCommand()
 }
 
+// Execute applies or reads request. It checks a write against the archive first, as a leader does.
 func (s *Shard) Execute(request command.Command) command.Result {
+	return s.ExecuteChecked(request, s.CheckWrite(request))
+}
+
+// ExecuteChecked is Execute with a check that may have been made earlier.
+func (s *Shard) ExecuteChecked(request command.Command, check command.Check) command.Result {
 	// Stale fields show up if the store does not overwrite the result.
 	result := command.Result{Status: command.StatusUnknown, Version: 99, Balance: 99, Value: []byte("stale")}
-	encoded := request.AppendTo(nil)
+	encoded := command.AppendChecked(nil, request.AppendTo(nil), check)
 	if request.Kind.IsRead() {
 		s.Read(encoded, command.HashKey(request.Key), &result)
 	} else {

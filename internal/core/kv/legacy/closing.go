@@ -43,5 +43,5 @@ func (r *Rules) CloseMissingHold(closing command.Command, digest outcome.Digest)
 func (r *Rules) mayHaveLostClosing(digest outcome.Digest) bool {
 	first, isPending, found, isForgettable := r.Outcomes.FindEarlierWrite(digest, 0)
 	mayHaveOpened := !found && isForgettable || found && !isPending && first.Reason == command.ReasonNone
-	return mayHaveOpened && (r.Outcomes.MayHaveForgottenClosing(digest.RequestMs) || r.Restore.IsRestored())
+	return mayHaveOpened && (r.Table.mayHaveForgottenClosing(digest.RequestMs) || r.Restore.IsRestored())
 }

@@ -14,11 +14,12 @@ import (
 	"bunting.example/wqkv/internal/core/secret"
 )
 
-// Rules implements outcome.LegacyRules and payment.LegacyRules for the parts of one store.
+// Rules implements payment.LegacyRules for the parts of one store.
 type Rules struct {
 	Keys     *keys.State
 	Outcomes *outcome.State
 	Payments *payment.State
+	Table    *Table
 	Secrets  *secret.Ranges
 	Restore  payment.RestoreStatus
 }
@@ -46,9 +47,6 @@ func (r *Rules) SelectOutcomeValue(flags command.Flags, value []byte) []byte {
 
 // FindsRestoredHold reports whether the resend of a hold finds it without the outcome of its request ID. Version 2 opened it again.
 func (r *Rules) FindsRestoredHold() bool { return r.hasVersion3Rules() }
-
-// KeepsHoldWithClosing implements outcome.LegacyRules.
-func (r *Rules) KeepsHoldWithClosing() bool { return r.hasVersion4Rules() }
 
 // MarksWholeCapture implements payment.LegacyRules.
 func (r *Rules) MarksWholeCapture() bool { return r.hasVersion3Rules() }

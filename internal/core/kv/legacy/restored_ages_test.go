@@ -1,15 +1,18 @@
-package outcome_test
+package legacy_test
 
 import (
 	"fmt"
 	"testing"
 
 	"bunting.example/wqkv/internal/core/command"
-	"bunting.example/wqkv/internal/core/outcome"
 	"bunting.example/wqkv/internal/testsupport/kvtest"
 )
 
 func TestRestoredIdempotencyKeysKeepTheRestOfTheirRetention(t *testing.T) {
+	kvtest.RunAtEarlierVersions(t, checkRestoredAges)
+}
+
+func checkRestoredAges(t *testing.T) {
 	const keyCount, intervalMs = 16, kvtest.RetentionMs / 16
 	buildAdd := func(index int) command.Command {
 		add := command.Command{
@@ -40,7 +43,7 @@ func TestRestoredIdempotencyKeysKeepTheRestOfTheirRetention(t *testing.T) {
 	restored.ReloadShard(0)
 	// The first reading of the new clock is arbitrary, and must age no key.
 	restored.ClockMs = 10 * kvtest.RetentionMs
-	const toleranceMs = kvtest.RetentionMs / outcome.GenerationsPerRetention
+	const toleranceMs = kvtest.RetentionMs / 64
 	for elapsedMs := 0; elapsedMs <= kvtest.RetentionMs; elapsedMs += toleranceMs {
 		for index := range keyCount {
 			add, ageMs := buildAdd(index), (keyCount-index)*(intervalMs-1)+elapsedMs

@@ -1,6 +1,6 @@
-package outcome
+package legacy
 
-// The idempotency table keeps outcomes for idempotency_retention. An idempotency key has no
+// Below protocol version 5, the idempotency table keeps outcomes for idempotency_retention. An idempotency key has no
 // timestamp, so the table is one linear hash table of segments, each with a Bloom filter. A record is:
 //
 //	identity (20), fingerprint (4), generation (2), size (1) of the rest: reason, version, balance
@@ -18,11 +18,13 @@ import (
 	"unsafe"
 
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/linearhash"
 	"bunting.example/wqkv/internal/base/sliceutil"
+	"bunting.example/wqkv/internal/core/outcome"
 )
 
 const (
-	generationOffset    = identityBytes + 4
+	generationOffset    = outcome.IdentityBytes + 4
 	retainedHeaderBytes = generationOffset + 3
 	// meanRetainedBytes is the mean size of a segment. It is part of the digest.
 	meanRetainedBytes = 2 << 10
@@ -36,9 +38,9 @@ func (r retainedOutcome) getGeneration() uint16 {
 	return binary.LittleEndian.Uint16(r[generationOffset:])
 }
 
-func (r retainedOutcome) decode() (Identity, First) {
+func (r retainedOutcome) decode() (outcome.Identity, outcome.First) {
 	header, fields := codec.NewReader(r), codec.NewReader(r[retainedHeaderBytes:])
-	return ReadIdentity(&header), readOutcomeFields(readUint32(&header), &fields)
+	return outcome.ReadIdentity(&header), outcome.ReadFields(binary.LittleEndian.Uint32(r[outcome.IdentityBytes:]), &fields)
 }
 
 // iterateRetained yields the records in data, up to the first truncated one.
@@ -62,140 +64,137 @@ type retainedSegment struct {
 func newRetainedSegment(data []byte) retainedSegment {
 	created := retainedSegment{data: data}
 	for current := range iterateRetained(data) {
-		created.filter[current.getHash()>>60] |= getFilterMask(current.getHash())
+		created.filter[current.getHash()>>60] |= linearhash.GetFilterMask(current.getHash())
 	}
 	return created
 }
 
-type idempotencyTable struct {
+// Table implements outcome.EarlierTable. Unlike Rules, it outlasts the SetVersion of a shard with records.
+type Table struct {
 	segments []retainedSegment
 	generations
 	recordCount, dataBytes, capacityBytes int64
 	// loadingCount is the segment count that a view stream has announced.
 	loadingCount int
-	// keepsHoldWithClosing is false before protocol version 4.
-	keepsHoldWithClosing func() bool
-	// isInTransit finds the closings that have no record yet.
-	isInTransit func(Identity) bool
+	rules        *Rules
 }
 
-func (t *idempotencyTable) findOutcome(id Identity) (first First, found bool) {
-	record := t.findRecord(id)
-	if record != nil {
-		_, first = record.decode()
+// NewTable returns an empty table for the store of rules.
+func NewTable(rules *Rules) *Table { return &Table{rules: rules} }
+
+// FindOutcome implements outcome.EarlierTable.
+func (t *Table) FindOutcome(id outcome.Identity) (first outcome.First, found bool) {
+	// The last record counts: a restore, or a reuse of a half-forgotten hold's identity, can add a second.
+	for current := range iterateRetained(t.findCandidates(id.Hash)) {
+		if current.getHash() != id.Hash {
+			continue
+		}
+		candidate, candidateFirst := current.decode()
+		if candidate == id {
+			first = candidateFirst
+			found = true
+		}
 	}
-	return first, record != nil
+	return first, found
 }
 
-// findRecord returns the record of id, or nil.
-func (t *idempotencyTable) findRecord(id Identity) (record retainedOutcome) {
+// findCandidates returns the segment of hash, or nil if its filter shows that it has no such record.
+func (t *Table) findCandidates(hash uint64) []byte {
 	if len(t.segments) == 0 {
 		return nil
 	}
-	candidates := &t.segments[findSegmentIndex(id.Hash, len(t.segments))]
-	if mask := getFilterMask(id.Hash); candidates.filter[id.Hash>>60]&mask != mask {
+	segment := &t.segments[linearhash.FindSegmentIndex(hash, len(t.segments))]
+	mask := linearhash.GetFilterMask(hash)
+	if segment.filter[hash>>60]&mask != mask {
 		return nil
 	}
-	// The last record counts: a restore, or a reuse of a half-forgotten hold's identity, can add a second.
-	for current := range iterateRetained(candidates.data) {
-		if current.getHash() == id.Hash {
-			if candidate, _ := current.decode(); candidate == id {
-				record = current
-			}
-		}
-	}
-	return record
+	return segment.data
 }
 
-func (t *idempotencyTable) addOutcome(id Identity, first First) {
+// AddOutcome implements outcome.LegacyRules.
+func (t *Table) AddOutcome(id outcome.Identity, first outcome.First) {
 	t.addToGeneration(id, first, t.current)
 }
 
-func (t *idempotencyTable) addToGeneration(id Identity, first First, generation uint16) {
-	var buffer [retainedHeaderBytes + maxOutcomeFieldBytes]byte
+func (t *Table) addToGeneration(id outcome.Identity, first outcome.First, generation uint16) {
+	var buffer [retainedHeaderBytes + outcome.MaxFieldBytes]byte
 	added := binary.LittleEndian.AppendUint32(id.AppendTo(buffer[:0]), uint32(first.Fingerprint))
-	added = first.appendFields(append(binary.LittleEndian.AppendUint16(added, generation), 0))
+	added = first.AppendFields(append(binary.LittleEndian.AppendUint16(added, generation), 0))
 	added[retainedHeaderBytes-1] = byte(len(added) - retainedHeaderBytes)
 	if len(t.segments) == 0 {
 		t.segments = make([]retainedSegment, 1)
 	}
-	target := &t.segments[findSegmentIndex(id.Hash, len(t.segments))]
+	target := &t.segments[linearhash.FindSegmentIndex(id.Hash, len(t.segments))]
 	if size := len(target.data) + len(added); size > cap(target.data) {
 		t.capacityBytes -= int64(cap(target.data))
 		target.data = sliceutil.ReallocateBytes(target.data, size) // the size class is the only slack
 		t.capacityBytes += int64(cap(target.data))
 	}
 	target.data = append(target.data, added...)
-	target.filter[id.Hash>>60] |= getFilterMask(id.Hash)
+	target.filter[id.Hash>>60] |= linearhash.GetFilterMask(id.Hash)
 	t.recordCount, t.dataBytes, t.hasUnsealed = t.recordCount+1, t.dataBytes+int64(len(added)), true
 	if t.dataBytes > int64(len(t.segments))*meanRetainedBytes {
 		t.splitSegment()
 	}
 }
 
-func (t *idempotencyTable) splitSegment() {
+func (t *Table) splitSegment() {
 	added := len(t.segments)
 	if added == cap(t.segments) {
 		t.segments = append(make([]retainedSegment, 0, added+added/16+1), t.segments...)
 	}
 	t.segments = append(t.segments, retainedSegment{})
-	source := t.segments[findParentIndex(added)].data
+	source := t.segments[linearhash.FindParentIndex(added)].data
 	t.rebuildSegment(added, source)
-	t.rebuildSegment(findParentIndex(added), source)
+	t.rebuildSegment(linearhash.FindParentIndex(added), source)
 }
 
-func (t *idempotencyTable) isUnderfull() bool {
+func (t *Table) isUnderfull() bool {
 	return len(t.segments) > 0 && t.dataBytes <= int64(len(t.segments)-1)*meanRetainedBytes*7/8
 }
 
 // mergeSegment undoes the last split.
-func (t *idempotencyTable) mergeSegment() {
+func (t *Table) mergeSegment() {
 	last := len(t.segments) - 1
 	source := t.segments[last].data
 	t.replaceSegment(last, nil)
 	if t.segments = sliceutil.DeleteElements(t.segments, last, last+1); last > 0 {
-		t.rebuildSegment(findParentIndex(last), t.segments[findParentIndex(last)].data, source)
+		t.rebuildSegment(linearhash.FindParentIndex(last), t.segments[linearhash.FindParentIndex(last)].data, source)
 	}
 }
 
-// removeLastSegment returns its records. Their hashes then address its parent, which lacks them.
-func (t *idempotencyTable) removeLastSegment() []byte {
-	last := len(t.segments) - 1
-	removed := t.segments[last].data
-	t.replaceSegment(last, nil)
-	t.segments = sliceutil.DeleteElements(t.segments, last, last+1)
-	t.sweepCursor = min(t.sweepCursor, last)
-	return removed
-}
-
-// hasUnexpiredPartner reports whether record is that of a hold whose closing is in transit or unexpired, or that of a
-// closing whose hold's record is deferred. Both have one hash, and so one segment.
-func (g *generations) hasUnexpiredPartner(record retainedOutcome, segment []byte, isInTransit func(Identity) bool) bool {
+// hasUnexpiredPartner reports whether record is that of a hold whose closing is in transit or unexpired.
+// Both have one hash, and so one segment.
+func (g *generations) hasUnexpiredPartner(record retainedOutcome, segment []byte, isInTransit func(outcome.Identity) bool) bool {
 	id, _ := record.decode()
-	closing := id.DeriveClosing()
+	if id.IsClosing() {
+		return false
+	}
 	for current := range iterateRetained(segment) {
 		if current.getHash() != id.Hash {
 			continue
 		}
 		candidate, _ := current.decode()
-		if id != closing && candidate == closing && !g.isExpired(current.getGeneration()) {
-			return true
-		}
-		if id == closing && candidate.DeriveClosing() == id && g.isDeferred(current.getGeneration()) {
+		if candidate == id.DeriveClosing() && !g.isExpired(current.getGeneration()) {
 			return true
 		}
 	}
-	return id != closing && isInTransit(closing)
+	return isInTransit(id.DeriveClosing())
+}
+
+func (t *Table) isInTransit(id outcome.Identity) bool {
+	_, found := t.rules.Payments.FindTransferOutcome(id)
+	return found
 }
 
 // rebuildSegment sets the segment at index to the unexpired records of sources that it addresses.
-func (t *idempotencyTable) rebuildSegment(index int, sources ...[]byte) {
+func (t *Table) rebuildSegment(index int, sources ...[]byte) {
 	var buffer [4 * meanRetainedBytes]byte
 	kept := buffer[:0]
 	for _, source := range sources {
 		for current := range iterateRetained(source) {
-			if findSegmentIndex(current.getHash(), len(t.segments)) == index &&
-				(!t.isExpired(current.getGeneration()) || t.keepsHoldWithClosing() && t.hasUnexpiredPartner(current, source, t.isInTransit)) {
+			if linearhash.FindSegmentIndex(current.getHash(), len(t.segments)) == index &&
+				(!t.isExpired(current.getGeneration()) || t.rules.hasVersion4Rules() && t.hasUnexpiredPartner(current, source, t.isInTransit)) {
 				kept = append(kept, current...)
 			}
 		}
@@ -205,7 +204,7 @@ func (t *idempotencyTable) rebuildSegment(index int, sources ...[]byte) {
 	}
 }
 
-func (t *idempotencyTable) replaceSegment(index int, data []byte) {
+func (t *Table) replaceSegment(index int, data []byte) {
 	previous := t.segments[index].data
 	for range iterateRetained(previous) {
 		t.recordCount--
@@ -218,6 +217,8 @@ func (t *idempotencyTable) replaceSegment(index int, data []byte) {
 	t.segments[index] = newRetainedSegment(data)
 }
 
-func (t *idempotencyTable) getMemoryBytes() int64 {
-	return t.capacityBytes + int64(cap(t.segments))*int64(unsafe.Sizeof(retainedSegment{}))
+// GetSize implements outcome.EarlierTable.
+func (t *Table) GetSize() outcome.Size {
+	memoryBytes := t.capacityBytes + int64(cap(t.segments))*int64(unsafe.Sizeof(retainedSegment{}))
+	return outcome.Size{RecordCount: t.recordCount, DataBytes: t.dataBytes, MemoryBytes: memoryBytes}
 }
