@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log"
 	"strconv"
+	"time"
 
 	"bunting.example/wqkv/client"
 )
@@ -44,6 +45,22 @@ func ExampleClient_Add() {
 	default:
 		fmt.Println("new balance:", result.Balance)
 	}
+}
+
+// The payment's own record supplies the identity, so that any process can repeat the call at any time.
+func ExampleClient_Transfer() {
+	payment := struct {
+		ID        string
+		CreatedAt time.Time
+	}{"payment/8412", time.Now()} // stored before the first call
+	result, err := store.Transfer(context.Background(), client.TransferRequest{
+		From: "account/42", To: "merchant/7", Amount: 250, IdempotencyKey: payment.ID, FirstSentAt: payment.CreatedAt,
+	})
+	if err != nil {
+		log.Print(err)
+		return
+	}
+	fmt.Println(result.Applied, result.Reason)
 }
 
 func ExampleClient_Update() {

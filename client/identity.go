@@ -13,10 +13,9 @@ const MaxIdempotencyKeyBytes = command.MaxIdempotencyKeyBytes
 // with the same ID and arguments is not applied again, and returns its first outcome.
 //
 // Every write can take an IdempotencyKey in its place: any string, such as a payment
-// provider's, that is unique among the writes to one key. The cluster remembers a
-// request ID for request_retention (10 minutes), and an idempotency key for
-// idempotency_retention (24 hours). After that it refuses a repeat, except that of
-// an idempotency key without FirstSentAt, which it treats as new.
+// provider's, that is unique among all writes to one key, even across a Delete. The cluster
+// remembers an idempotency key for idempotency_retention, which is unlimited by default, and a
+// request ID for request_retention (10 minutes). After that it refuses a repeat.
 type RequestID [16]byte
 
 // NewRequestID returns a fresh UUIDv7. Store it before the write to make the write

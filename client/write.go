@@ -24,8 +24,8 @@ type PutRequest struct {
 	RequestID      RequestID
 	IdempotencyKey string
 	// FirstSentAt goes with IdempotencyKey. It is the time of the first send, which a repeat and a Resolve keep: store it,
-	// and never pass the time of a retry. If it is zero, a repeat after idempotency_retention applies again, and a write
-	// without a record is OutcomeExpired once the key's shard has forgotten any idempotency key.
+	// and never pass the time of a retry. A cluster that can forget idempotency keys refuses a new write without it,
+	// with [ErrInvalidArgument].
 	FirstSentAt time.Time
 }
 

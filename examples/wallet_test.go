@@ -11,6 +11,12 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"connectrpc.com/connect"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/client"
 )
 
 const requestRetention = 3 * time.Second
@@ -66,12 +72,14 @@ func TestWalletPayments(t *testing.T) {
 		expectResponse(t, "GET", url+"bob", "", fmt.Sprintf(`200 {"balance":%d}`, bob))
 	}
 	for _, step := range []struct{ path, body, expected string }{
-		{"alice", `{"balance":100}`, "200"},
-		{"bob", `{"balance":0}`, "200"},
-		{"alice", `{"balance":100}`, "200"},
-		{"alice", `{"balance":101}`, "409"},
-		{"alice/payments/create", `{"to":"bob","amount":10}`, applied},
-		{"alice/payments/create", `{"to":"bob","amount":11}`, "409"},
+		{"alice", `{"id":"s1","balance":100}`, "200"},
+		{"bob", `{"id":"s1","balance":0}`, "200"},
+		{"alice", `{"id":"s1","balance":100}`, "200"},
+		{"alice", `{"id":"s1","balance":101}`, "409"},
+		{"alice", `{"id":"s2","balance":100}`, "409"},
+		{"carol", `{"balance":100}`, "400"},
+		{"alice/payments/s1", `{"to":"bob","amount":10}`, applied},
+		{"alice/payments/s1", `{"to":"bob","amount":11}`, "409"},
 		{"alice/payments/missing", `{"to":"nobody","amount":1}`, "destination_not_found"},
 		{"alice/payments/negative", `{"to":"bob","amount":-1}`, "400"},
 		{"alice/payments/captured", `{"to":"bob","amount":50,"hold":true}`, applied},
@@ -115,4 +123,28 @@ func TestWalletPayments(t *testing.T) {
 		t.Errorf("responses are %v, expected 14 applied and 6 declined payments", counts)
 	}
 	expectBalances(0, 100)
+}
+
+func TestWalletReopensAccountAndDatesItsWrites(t *testing.T) {
+	endpoints := startCluster(t, requestRetention).ListEndpoints()
+	url, _ := startWallet(t, buildBinary(t, "wallet"), endpoints)
+	request := connect.NewRequest(&wqkvv1.SetSettingsRequest{Values: map[string]string{"require_first_sent_at": "true"}})
+	_, err := wqkvv1connect.NewAdminClient(http.DefaultClient, endpoints[0]).SetSettings(t.Context(), request)
+	requireNoError(t, err)
+	putOrder := func(path, fields, expected string) {
+		t.Helper()
+		expectResponse(t, "PUT", url+path, fmt.Sprintf(`{%s,"created_at":%q}`, fields, time.Now().Format(time.RFC3339)), expected)
+	}
+	putOrder("alice", `"id":"s1","balance":100`, "200")
+	putOrder("bob", `"id":"s2","balance":0`, "200")
+	putOrder("alice/payments/p1", `"to":"bob","amount":10`, `200 {"applied":true}`)
+	expectResponse(t, "PUT", url+"alice/payments/p2", `{"to":"bob","amount":10}`, "400 invalid_argument: first_sent_at is required")
+
+	store, err := client.New(t.Context(), client.Config{Endpoints: endpoints, Timeout: time.Minute})
+	requireNoError(t, err)
+	defer store.Close()
+	_, err = store.Delete(t.Context(), client.DeleteRequest{Key: walletAccountPrefix + "bob", Overwrite: true})
+	requireNoError(t, err)
+	putOrder("bob", `"id":"s3","balance":0`, "200")
+	expectResponse(t, "GET", url+"bob", "", `200 {"balance":0}`)
 }

@@ -41,4 +41,4 @@ But version 4 refuses `first_sent_at`, so a write from before the raise gets it 
 
 **Checks.** `TestNoScheduleOfClocksAppliesTwiceOrCancelsFalsely` runs 300 seeded schedules of resends, closings, wrong clocks, reloads and restores. Simulator runs without payments have a retention of 1 s and resend dated writes after it. Eight mutants cover the rules above.
 
-**Open.** A write without `first_sent_at` still counts as new after the retention. Requiring the field would break every program that uses idempotency keys, so that check is written and switched off until the retention can be unlimited.
+**Undated writes.** A write without `first_sent_at` still counted as new after the retention (K225). Requiring the field would have broken every program that uses idempotency keys, so that waited until the retention could be unlimited: see [changing-retentions.md](changing-retentions.md).

@@ -61,8 +61,9 @@ async function runStream(streams, queue, handleResult) {
 async function runExample(key, count, target) {
   const channel = openChannel(target);
   const streams = new KVStream(target, null, { channelOverride: channel });
-  // A real service uses each payment's own ID, stored before the first send.
-  const queue = Array.from({ length: count }, (_, id) => ({ id: String(id), add: { key, delta: "1", create: true, idempotency_key: randomUUID() } }));
+  // A real service uses each payment's own ID and time, stored before the first send.
+  const deposit = { key, delta: "1", create: true, first_sent_at: { seconds: Math.floor(Date.now() / 1000) } };
+  const queue = Array.from({ length: count }, (_, id) => ({ id: String(id), add: { ...deposit, idempotency_key: randomUUID() } }));
   let [appliedCount, streamCount, failureCount, consecutiveFailureCount] = [0, 0, 0, 0];
   for (; queue.length > 0; streamCount++) {
     const failure = await runStream(streams, queue, (result) => {

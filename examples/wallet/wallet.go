@@ -23,7 +23,22 @@ type account struct {
 	Balance int64 `json:"balance"`
 }
 
+// datedOrder is part of every order.
+type datedOrder struct {
+	// CreatedAt is when the caller created the signup or the payment. Every later request about it has the same time.
+	// Only a cluster that can forget idempotency keys requires it.
+	CreatedAt time.Time `json:"created_at"`
+}
+
+type signupOrder struct {
+	datedOrder
+	// ID differs for each opening of an account, because the outcome of an earlier one outlives the account.
+	ID      string `json:"id"`
+	Balance int64  `json:"balance"`
+}
+
 type paymentOrder struct {
+	datedOrder
 	To     string `json:"to"`
 	Amount int64  `json:"amount"`
 	// IsHold reserves the amount until a capture or a void.
@@ -32,6 +47,7 @@ type paymentOrder struct {
 
 // captureOrder needs exactly one of its fields, which the client checks.
 type captureOrder struct {
+	datedOrder
 	Amount     *int64 `json:"amount"`
 	CaptureAll bool   `json:"capture_all"`
 }
@@ -47,12 +63,15 @@ func buildOutcome(result client.WriteResult, err error) (outcome, error) {
 	return outcome{result.Applied, result.Reason}, err
 }
 
-func (w *wallet) createAccount(request *http.Request, opened account) (account, error) {
-	if opened.Balance < 0 {
-		return opened, fmt.Errorf("%w: balance is %d, expected 0 or more", errInvalid, opened.Balance)
+func (w *wallet) createAccount(request *http.Request, order signupOrder) (account, error) {
+	opened := account{order.Balance}
+	if order.ID == "" || order.Balance < 0 {
+		return opened, fmt.Errorf("%w: id is %q and balance is %d, expected an ID and 0 or more", errInvalid, order.ID, order.Balance)
 	}
 	// With the idempotency key, a repeat after a lost answer succeeds too.
-	result, err := w.store.Put(request.Context(), client.PutRequest{Key: getAccountKey(request), Balance: &opened.Balance, IdempotencyKey: "create"})
+	result, err := w.store.Put(request.Context(), client.PutRequest{
+		Key: getAccountKey(request), Balance: &order.Balance, IdempotencyKey: "signup/" + order.ID, FirstSentAt: order.CreatedAt,
+	})
 	if err == nil && !result.Applied {
 		err = fmt.Errorf("%w: account %q exists", errConflict, request.PathValue("name"))
 	}
@@ -70,11 +89,14 @@ func (w *wallet) readAccount(request *http.Request, _ struct{}) (account, error)
 	return account{balance}, err
 }
 
-// getIdempotencyKey has a prefix, so that no payment's ID collides with the key of createAccount.
+// getIdempotencyKey has a prefix, so that no payment's ID collides with that of a signup.
 func getIdempotencyKey(request *http.Request) string { return "payment/" + request.PathValue("id") }
 
 func (w *wallet) submitPayment(request *http.Request, order paymentOrder) (outcome, error) {
-	transfer := client.TransferRequest{From: getAccountKey(request), To: accountPrefix + order.To, Amount: order.Amount, IdempotencyKey: getIdempotencyKey(request)}
+	transfer := client.TransferRequest{
+		From: getAccountKey(request), To: accountPrefix + order.To, Amount: order.Amount,
+		IdempotencyKey: getIdempotencyKey(request), FirstSentAt: order.CreatedAt,
+	}
 	if order.IsHold {
 		transfer.HoldTimeout = holdTimeout
 		return buildOutcome(w.store.Hold(request.Context(), transfer))
@@ -84,11 +106,13 @@ func (w *wallet) submitPayment(request *http.Request, order paymentOrder) (outco
 
 func (w *wallet) capturePayment(request *http.Request, order captureOrder) (outcome, error) {
 	capture := client.CaptureRequest{
-		From: getAccountKey(request), IdempotencyKey: getIdempotencyKey(request), Amount: order.Amount, CaptureAll: order.CaptureAll,
+		From: getAccountKey(request), IdempotencyKey: getIdempotencyKey(request), FirstSentAt: order.CreatedAt,
+		Amount: order.Amount, CaptureAll: order.CaptureAll,
 	}
 	return buildOutcome(w.store.Capture(request.Context(), capture))
 }
 
-func (w *wallet) voidPayment(request *http.Request, _ struct{}) (outcome, error) {
-	return buildOutcome(w.store.Void(request.Context(), client.VoidRequest{From: getAccountKey(request), IdempotencyKey: getIdempotencyKey(request)}))
+func (w *wallet) voidPayment(request *http.Request, order datedOrder) (outcome, error) {
+	void := client.VoidRequest{From: getAccountKey(request), IdempotencyKey: getIdempotencyKey(request), FirstSentAt: order.CreatedAt}
+	return buildOutcome(w.store.Void(request.Context(), void))
 }
