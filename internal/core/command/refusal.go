@@ -46,6 +46,13 @@ const (
 // RefusalReadOnly answers a new write while the cluster's setting read_only is true.
 const RefusalReadOnly Refusal = 75
 
+const (
+	// RefusalArchiveUnreadable means that no reachable replica can read a file that may have the write's first outcome.
+	RefusalArchiveUnreadable Refusal = 68
+	// RefusalArchiveTimeout means that no replica has read such a file in time.
+	RefusalArchiveTimeout Refusal = 69
+)
+
 // RefusalStaleCheck answers an entry whose Check omits a file. The leader checks the write again.
 const RefusalStaleCheck Refusal = 78
 
@@ -53,8 +60,10 @@ var refusalNames = []string{
 	"none", "queue_full", "overload", "disk_behind", "replica_behind", "resource_limit", "no_quorum", "leader_changed",
 	"recovery_blocked", "not_initialized", "restoring", "upgrade_incomplete", "clock_skew", "transit_limit",
 	"client_limit", "timeout", "transfer_pending", "destination_unavailable",
-	RefusalReadOnly:   "read_only",
-	RefusalStaleCheck: "stale_check",
+	RefusalReadOnly:          "read_only",
+	RefusalArchiveUnreadable: "archive_unreadable",
+	RefusalArchiveTimeout:    "archive_timeout",
+	RefusalStaleCheck:        "stale_check",
 }
 
 func (r Refusal) String() string { return formatEnum(refusalNames, "refusal", uint8(r)) }

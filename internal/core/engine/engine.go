@@ -74,6 +74,7 @@ func New(config Config, host Host, restored *Restored, now Time) *Engine {
 		LastRPCID:              random.Uint64() >> 1,
 	}
 	e.env.Files.Init(&e.env.Env, (*archiveHost)(e), e.options.Archive)
+	e.env.Lookups.Init(e.self, e.bootID, e.options.Archive.FilterBytes, (*lookupHost)(e))
 	healthConfig := health.DefaultConfig()
 	healthConfig.BootID = config.BootID
 	e.heartbeatInterval = healthConfig.HeartbeatInterval
@@ -157,6 +158,7 @@ func (e *Engine) Flush() time.Duration {
 	e.advanceProbes(now - e.wakeAt)
 	// Replies that arrived during a pause must count before any timeout does.
 	e.flushShards()
+	e.env.Lookups.RunTimers()
 	if ticked {
 		e.tick()
 	}
@@ -164,12 +166,14 @@ func (e *Engine) Flush() time.Duration {
 		e.fastTickShardSet()
 	}
 	e.flushShards()
+	lookupsDueAt := e.env.Lookups.Flush()
 	e.writeBatch(ticked)
 	e.sendFrames(ticked)
 	e.wakeAt = e.tickAt
 	if len(e.fastTickShards) > 0 {
 		e.wakeAt = max(min(e.fastTickAt, e.tickAt), now+fastTickInterval/2)
 	}
+	e.wakeAt = min(e.wakeAt, lookupsDueAt)
 	// A timer that is due at once is 0, and the next iteration measures its lateness from wakeAt.
 	e.wakeAt = max(e.limitToProbeDeadlines(e.wakeAt), now)
 	if e.HasBacklog() {

@@ -7,6 +7,7 @@ import (
 
 	"bunting.example/wqkv/internal/core/health"
 	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/lookup"
 	"bunting.example/wqkv/internal/core/planner"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
@@ -70,6 +71,7 @@ type Status struct {
 	// Peers includes this node.
 	Peers    []PeerStatus
 	Counters Counters
+	Lookups  lookup.Status
 	// ReasonCounters counts faults by cause, and reweights and handovers by trigger.
 	ReasonCounters  map[string]uint64
 	PendingRequests int
@@ -87,6 +89,7 @@ func (e *Engine) GetStatus() Status {
 	status := Status{
 		Peers:           []PeerStatus{e.getPeerStatus(e.self)},
 		Counters:        e.counters,
+		Lookups:         e.env.Lookups.GetStatus(),
 		ReasonCounters:  map[string]uint64{},
 		PendingRequests: e.env.PendingRequests,
 		LogBytes:        e.log.countBytes(),

@@ -18,6 +18,7 @@ func (s *Shard) observeFiles() {
 	case s.machine.hasJob:
 	case !s.HasData() || s.IsLoading():
 		s.files.Observe(filesync.State{})
+		s.env.Lookups.SetCatalog(s.GetShard(), &archive.Catalog{})
 	default:
 		store := s.machine.getStore()
 		s.files.Observe(filesync.State{
@@ -25,6 +26,7 @@ func (s *Shard) observeFiles() {
 			AppliedIndex:   s.GetAppliedIndex(),
 			PinnedCatalogs: store.ListPinnedCatalogs(s.env.Now),
 		})
+		s.env.Lookups.SetCatalog(s.GetShard(), store.GetOutcomes().GetCatalog())
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/filesync"
 	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/lookup"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
 	"bunting.example/wqkv/internal/core/secret"
@@ -45,8 +46,9 @@ type Host interface {
 // Env is the state that all shards of a node share.
 type Env struct {
 	replica.Env
-	Host  Host
-	Files filesync.Node
+	Host    Host
+	Files   filesync.Node
+	Lookups lookup.Node
 	// DataShardCount is 0 until the node has a map. Secret is for the shards that have none when this process leads them.
 	DataShardCount int
 	Secret         secret.Secret
@@ -71,6 +73,8 @@ type Env struct {
 	// result and credit live here because they would otherwise escape to the heap.
 	result command.Result
 	credit command.Command
+	// checkedBody is the result of the last checkWrite.
+	checkedBody []byte
 }
 
 // Shard is one node's copy of a shard.

@@ -1,0 +1,143 @@
+package lookup
+
+// All shards of a node share one limit. Each has a share of it, which its merges keep the young runs within. What a
+// shard does not need of its share goes to the others, in proportion to theirs. Each shard keeps the filters of its
+// newest files: they are the smallest runs, and every run without a filter costs a check one read.
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// filterCache decides which filters are in memory.
+//
+// Invariant: the chosenBytes of all shards together are at most limitBytes.
+type filterCache struct {
+	limitBytes int64
+	// shardsByID is sparse. shardList has its elements that are not nil.
+	shardsByID, shardList []*shardFilters
+	// hasChanged means that some catalog has changed since the last rebalance.
+	hasChanged bool
+}
+
+// shardFilters is one shard's part of the cache.
+type shardFilters struct {
+	id      quorum.ShardID
+	catalog archive.Catalog
+	// totalBytes is the size of the filters of all files of catalog.
+	totalBytes int64
+	// shareBytes is positive, and as of the last rebalance.
+	shareBytes int64
+	// filters and missing together are the chosen files. missing is in the order of loading.
+	filters map[archive.Name]archive.Filter
+	missing []*archive.Descriptor
+	// The choice is the same for any allowance from chosenBytes to below nextBytes, which is 0 after a change of catalog.
+	chosenBytes, nextBytes int64
+	// failureCount counts the failed loads since the last success. No load starts before retryAt.
+	failureCount int
+	retryAt      time.Duration
+}
+
+// getFilterBytes is an upper bound of the filter's size in memory.
+func getFilterBytes(file *archive.Descriptor) int64 {
+	return file.GetFileBytes() - file.GetFilterOffset()
+}
+
+// findShard returns nil for a shard that has never had a file on this node.
+func (c *filterCache) findShard(id quorum.ShardID) *shardFilters {
+	if int(id) < len(c.shardsByID) {
+		return c.shardsByID[id]
+	}
+	return nil
+}
+
+// mayContain is true unless the filter of file is in memory and excludes hash. s may be nil.
+func (s *shardFilters) mayContain(file *archive.Descriptor, hash uint64) bool {
+	if s == nil {
+		return true
+	}
+	filter, ok := s.filters[file.Name]
+	return !ok || filter.MayContain(hash)
+}
+
+func (c *filterCache) setCatalog(id quorum.ShardID, catalog *archive.Catalog) {
+	shard := c.findShard(id)
+	if shard == nil && catalog.GetLastTail() == 0 || shard != nil && shard.catalog.IsSame(catalog) {
+		return
+	}
+	if shard == nil {
+		shard = &shardFilters{id: id}
+		c.shardsByID = append(c.shardsByID, make([]*shardFilters, max(int(id)+1-len(c.shardsByID), 0))...)
+		c.shardsByID[id] = shard
+		c.shardList = append(c.shardList, shard)
+	}
+	shard.catalog = *catalog
+	shard.totalBytes = 0
+	for file := range catalog.ListFiles(archive.AllHashes) {
+		shard.totalBytes += getFilterBytes(file)
+	}
+	shard.nextBytes = 0
+	shard.retryAt = 0
+	c.hasChanged = true
+}
+
+// rebalance chooses the filters again. The shares count only relative to each other.
+func (c *filterCache) rebalance(host Host) {
+	c.hasChanged = false
+	remainingBytes := c.limitBytes
+	var remainingShares int64
+	for _, shard := range c.shardList {
+		shard.shareBytes = max(host.GetFilterShareBytes(shard.id), 1)
+		remainingShares += shard.shareBytes
+	}
+	// The shards that leave a part of their share unused come first.
+	byDemand := slices.SortedFunc(slices.Values(c.shardList), func(left, right *shardFilters) int {
+		return cmp.Compare(left.getDemand(), right.getDemand())
+	})
+	for _, shard := range byDemand {
+		allowanceBytes := int64(float64(remainingBytes) * (float64(shard.shareBytes) / float64(remainingShares)))
+		if allowanceBytes < shard.chosenBytes || allowanceBytes >= shard.nextBytes {
+			shard.chooseFilters(allowanceBytes)
+		}
+		remainingBytes -= min(shard.totalBytes, allowanceBytes)
+		remainingShares -= shard.shareBytes
+	}
+}
+
+func (s *shardFilters) getDemand() float64 { return float64(s.totalBytes) / float64(s.shareBytes) }
+
+// chooseFilters takes each file that still fits, newest first, and frees the filters of the others.
+func (s *shardFilters) chooseFilters(allowanceBytes int64) {
+	previous := s.filters
+	s.filters = make(map[archive.Name]archive.Filter, len(previous))
+	s.missing = nil
+	s.chosenBytes = 0
+	s.nextBytes = math.MaxInt64
+	for file := range s.catalog.ListFiles(archive.AllHashes) {
+		neededBytes := s.chosenBytes + getFilterBytes(file)
+		if neededBytes > allowanceBytes {
+			s.nextBytes = min(s.nextBytes, neededBytes)
+			continue
+		}
+		s.chosenBytes = neededBytes
+		if filter, ok := previous[file.Name]; ok {
+			s.filters[file.Name] = filter
+		} else {
+			s.missing = append(s.missing, file)
+		}
+	}
+}
+
+// takeMissing removes a file from missing. It reports false if the file is no longer chosen, or has its filter.
+func (s *shardFilters) takeMissing(name archive.Name) bool {
+	index := slices.IndexFunc(s.missing, func(file *archive.Descriptor) bool { return file.Name == name })
+	if index >= 0 {
+		s.missing = slices.Delete(s.missing, index, index+1)
+	}
+	return index >= 0
+}
