@@ -10,6 +10,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -137,6 +138,261 @@ func (x *ClusterSettings) GetForRestore() bool {
 	return false
 }
 
+type CheckArchiveFileRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The file's SHA-256, in hexadecimal.
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckArchiveFileRequest) Reset() {
+	*x = CheckArchiveFileRequest{}
+	mi := &file_wqkv_v1_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckArchiveFileRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckArchiveFileRequest) ProtoMessage() {}
+
+func (x *CheckArchiveFileRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckArchiveFileRequest.ProtoReflect.Descriptor instead.
+func (*CheckArchiveFileRequest) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CheckArchiveFileRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *CheckArchiveFileRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type ArchiveFileCopy struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Intact bool                   `protobuf:"varint,1,opt,name=intact,proto3" json:"intact,omitempty"`
+	// False if no replica on the node lists the file. The later fields are then empty.
+	Listed      bool   `protobuf:"varint,2,opt,name=listed,proto3" json:"listed,omitempty"`
+	Shard       uint32 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	RecordCount uint64 `protobuf:"varint,4,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	// Every write in the file was first sent before this time.
+	SentBefore    *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=sent_before,json=sentBefore,proto3" json:"sent_before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveFileCopy) Reset() {
+	*x = ArchiveFileCopy{}
+	mi := &file_wqkv_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveFileCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveFileCopy) ProtoMessage() {}
+
+func (x *ArchiveFileCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveFileCopy.ProtoReflect.Descriptor instead.
+func (*ArchiveFileCopy) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ArchiveFileCopy) GetIntact() bool {
+	if x != nil {
+		return x.Intact
+	}
+	return false
+}
+
+func (x *ArchiveFileCopy) GetListed() bool {
+	if x != nil {
+		return x.Listed
+	}
+	return false
+}
+
+func (x *ArchiveFileCopy) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ArchiveFileCopy) GetRecordCount() uint64 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
+func (x *ArchiveFileCopy) GetSentBefore() *timestamppb.Timestamp {
+	if x != nil {
+		return x.SentBefore
+	}
+	return nil
+}
+
+type DropArchiveFileRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The file's SHA-256, in hexadecimal.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Without it, the call only checks and describes the drop.
+	Confirm       bool `protobuf:"varint,2,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropArchiveFileRequest) Reset() {
+	*x = DropArchiveFileRequest{}
+	mi := &file_wqkv_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropArchiveFileRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropArchiveFileRequest) ProtoMessage() {}
+
+func (x *DropArchiveFileRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropArchiveFileRequest.ProtoReflect.Descriptor instead.
+func (*DropArchiveFileRequest) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DropArchiveFileRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DropArchiveFileRequest) GetConfirm() bool {
+	if x != nil {
+		return x.Confirm
+	}
+	return false
+}
+
+type DropArchiveFileResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Dropped     bool                   `protobuf:"varint,1,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Shard       uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	RecordCount uint64                 `protobuf:"varint,3,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	// A write to the shard that was first sent before this time, and has no record in another file, is refused as expired.
+	// If the shard ever had a write without first_sent_at, so is one that was first sent before the drop.
+	SentBefore    *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=sent_before,json=sentBefore,proto3" json:"sent_before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropArchiveFileResponse) Reset() {
+	*x = DropArchiveFileResponse{}
+	mi := &file_wqkv_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropArchiveFileResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropArchiveFileResponse) ProtoMessage() {}
+
+func (x *DropArchiveFileResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropArchiveFileResponse.ProtoReflect.Descriptor instead.
+func (*DropArchiveFileResponse) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DropArchiveFileResponse) GetDropped() bool {
+	if x != nil {
+		return x.Dropped
+	}
+	return false
+}
+
+func (x *DropArchiveFileResponse) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *DropArchiveFileResponse) GetRecordCount() uint64 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
+func (x *DropArchiveFileResponse) GetSentBefore() *timestamppb.Timestamp {
+	if x != nil {
+		return x.SentBefore
+	}
+	return nil
+}
+
 type GetSettingsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -145,7 +401,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[1]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -157,7 +413,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[1]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -170,7 +426,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{1}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 type SetSettingsRequest struct {
@@ -185,7 +441,7 @@ type SetSettingsRequest struct {
 
 func (x *SetSettingsRequest) Reset() {
 	*x = SetSettingsRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[2]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +453,7 @@ func (x *SetSettingsRequest) String() string {
 func (*SetSettingsRequest) ProtoMessage() {}
 
 func (x *SetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[2]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +466,7 @@ func (x *SetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*SetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetSettingsRequest) GetValues() map[string]string {
@@ -240,7 +496,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[3]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -252,7 +508,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[3]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -265,7 +521,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Setting) GetName() string {
@@ -305,7 +561,7 @@ type SettingList struct {
 
 func (x *SettingList) Reset() {
 	*x = SettingList{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[4]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +573,7 @@ func (x *SettingList) String() string {
 func (*SettingList) ProtoMessage() {}
 
 func (x *SettingList) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[4]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +586,7 @@ func (x *SettingList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingList.ProtoReflect.Descriptor instead.
 func (*SettingList) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SettingList) GetSettings() []*Setting {
@@ -355,7 +611,7 @@ type OldFormUse struct {
 
 func (x *OldFormUse) Reset() {
 	*x = OldFormUse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[5]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +623,7 @@ func (x *OldFormUse) String() string {
 func (*OldFormUse) ProtoMessage() {}
 
 func (x *OldFormUse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[5]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +636,7 @@ func (x *OldFormUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldFormUse.ProtoReflect.Descriptor instead.
 func (*OldFormUse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OldFormUse) GetForm() string {
@@ -412,7 +668,7 @@ type GetNodeInfoRequest struct {
 
 func (x *GetNodeInfoRequest) Reset() {
 	*x = GetNodeInfoRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[6]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +680,7 @@ func (x *GetNodeInfoRequest) String() string {
 func (*GetNodeInfoRequest) ProtoMessage() {}
 
 func (x *GetNodeInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[6]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +693,7 @@ func (x *GetNodeInfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeInfoRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeInfoRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 type NodeInfo struct {
@@ -475,7 +731,7 @@ type NodeInfo struct {
 
 func (x *NodeInfo) Reset() {
 	*x = NodeInfo{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[7]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +743,7 @@ func (x *NodeInfo) String() string {
 func (*NodeInfo) ProtoMessage() {}
 
 func (x *NodeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[7]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +756,7 @@ func (x *NodeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInfo.ProtoReflect.Descriptor instead.
 func (*NodeInfo) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeInfo) GetName() string {
@@ -633,7 +889,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[8]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +901,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[8]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +914,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *InitRequest) GetAddresses() []string {
@@ -690,7 +946,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[9]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +958,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[9]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +971,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InitResponse) GetClusterId() uint64 {
@@ -763,7 +1019,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[10]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +1031,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[10]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +1044,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Member) GetNode() string {
@@ -861,7 +1117,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[11]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +1129,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[11]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1142,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -1119,7 +1375,7 @@ type PeerHealth struct {
 
 func (x *PeerHealth) Reset() {
 	*x = PeerHealth{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[12]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1387,7 @@ func (x *PeerHealth) String() string {
 func (*PeerHealth) ProtoMessage() {}
 
 func (x *PeerHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[12]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1400,7 @@ func (x *PeerHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHealth.ProtoReflect.Descriptor instead.
 func (*PeerHealth) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PeerHealth) GetNode() string {
@@ -1219,7 +1475,7 @@ type Suppression struct {
 
 func (x *Suppression) Reset() {
 	*x = Suppression{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[13]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1487,7 @@ func (x *Suppression) String() string {
 func (*Suppression) ProtoMessage() {}
 
 func (x *Suppression) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[13]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1500,7 @@ func (x *Suppression) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suppression.ProtoReflect.Descriptor instead.
 func (*Suppression) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Suppression) GetChange() string {
@@ -1289,7 +1545,7 @@ type BlockedMove struct {
 
 func (x *BlockedMove) Reset() {
 	*x = BlockedMove{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[14]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1557,7 @@ func (x *BlockedMove) String() string {
 func (*BlockedMove) ProtoMessage() {}
 
 func (x *BlockedMove) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[14]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1570,7 @@ func (x *BlockedMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedMove.ProtoReflect.Descriptor instead.
 func (*BlockedMove) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BlockedMove) GetNode() string {
@@ -1351,7 +1607,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[15]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1619,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[15]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1632,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetNodeStatusRequest) GetNode() string {
@@ -1443,7 +1699,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[16]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1711,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[16]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1724,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeStatus) GetInfo() *NodeInfo {
@@ -1644,7 +1900,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[17]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1912,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[17]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1925,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetClusterStatusRequest) GetIncludeShards() bool {
@@ -1745,7 +2001,7 @@ type NodeSummary struct {
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +2013,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +2026,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeSummary) GetName() string {
@@ -2063,7 +2319,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2331,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2344,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ClusterStatus) GetClusterName() string {
@@ -2295,7 +2551,7 @@ type ShowShardRequest struct {
 
 func (x *ShowShardRequest) Reset() {
 	*x = ShowShardRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2563,7 @@ func (x *ShowShardRequest) String() string {
 func (*ShowShardRequest) ProtoMessage() {}
 
 func (x *ShowShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2576,7 @@ func (x *ShowShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowShardRequest.ProtoReflect.Descriptor instead.
 func (*ShowShardRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShowShardRequest) GetTarget() isShowShardRequest_Target {
@@ -2388,7 +2644,7 @@ type ReweightRequest struct {
 
 func (x *ReweightRequest) Reset() {
 	*x = ReweightRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2656,7 @@ func (x *ReweightRequest) String() string {
 func (*ReweightRequest) ProtoMessage() {}
 
 func (x *ReweightRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2669,7 @@ func (x *ReweightRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReweightRequest.ProtoReflect.Descriptor instead.
 func (*ReweightRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReweightRequest) GetTarget() isReweightRequest_Target {
@@ -2481,7 +2737,7 @@ type AddNodesRequest struct {
 
 func (x *AddNodesRequest) Reset() {
 	*x = AddNodesRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2749,7 @@ func (x *AddNodesRequest) String() string {
 func (*AddNodesRequest) ProtoMessage() {}
 
 func (x *AddNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2762,7 @@ func (x *AddNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodesRequest.ProtoReflect.Descriptor instead.
 func (*AddNodesRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AddNodesRequest) GetAddresses() []string {
@@ -2525,7 +2781,7 @@ type AdmitNodeRequest struct {
 
 func (x *AdmitNodeRequest) Reset() {
 	*x = AdmitNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2793,7 @@ func (x *AdmitNodeRequest) String() string {
 func (*AdmitNodeRequest) ProtoMessage() {}
 
 func (x *AdmitNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2806,7 @@ func (x *AdmitNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitNodeRequest.ProtoReflect.Descriptor instead.
 func (*AdmitNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AdmitNodeRequest) GetClusterId() uint64 {
@@ -2568,7 +2824,7 @@ type AdmitNodeResponse struct {
 
 func (x *AdmitNodeResponse) Reset() {
 	*x = AdmitNodeResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2580,7 +2836,7 @@ func (x *AdmitNodeResponse) String() string {
 func (*AdmitNodeResponse) ProtoMessage() {}
 
 func (x *AdmitNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2593,7 +2849,7 @@ func (x *AdmitNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitNodeResponse.ProtoReflect.Descriptor instead.
 func (*AdmitNodeResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type DrainNodeRequest struct {
@@ -2605,7 +2861,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +2873,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,7 +2886,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -2649,7 +2905,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2661,7 +2917,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2674,7 +2930,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -2695,7 +2951,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2963,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2976,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReplaceNodeRequest) GetNode() string {
@@ -2757,7 +3013,7 @@ type MembershipResponse struct {
 
 func (x *MembershipResponse) Reset() {
 	*x = MembershipResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2769,7 +3025,7 @@ func (x *MembershipResponse) String() string {
 func (*MembershipResponse) ProtoMessage() {}
 
 func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2782,7 +3038,7 @@ func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipResponse.ProtoReflect.Descriptor instead.
 func (*MembershipResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MembershipResponse) GetMapVersion() uint64 {
@@ -2860,7 +3116,7 @@ type SetFaultRequest struct {
 
 func (x *SetFaultRequest) Reset() {
 	*x = SetFaultRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +3128,7 @@ func (x *SetFaultRequest) String() string {
 func (*SetFaultRequest) ProtoMessage() {}
 
 func (x *SetFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +3141,7 @@ func (x *SetFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetFaultRequest) GetNode() string {
@@ -2997,7 +3253,7 @@ type DurationRange struct {
 
 func (x *DurationRange) Reset() {
 	*x = DurationRange{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3009,7 +3265,7 @@ func (x *DurationRange) String() string {
 func (*DurationRange) ProtoMessage() {}
 
 func (x *DurationRange) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3022,7 +3278,7 @@ func (x *DurationRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurationRange.ProtoReflect.Descriptor instead.
 func (*DurationRange) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DurationRange) GetMin() *durationpb.Duration {
@@ -3049,7 +3305,7 @@ type SetFaultResponse struct {
 
 func (x *SetFaultResponse) Reset() {
 	*x = SetFaultResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3061,7 +3317,7 @@ func (x *SetFaultResponse) String() string {
 func (*SetFaultResponse) ProtoMessage() {}
 
 func (x *SetFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3074,7 +3330,7 @@ func (x *SetFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetFaultResponse) GetSupportsRandomFaults() bool {
@@ -3093,7 +3349,7 @@ type GetShardDigestsRequest struct {
 
 func (x *GetShardDigestsRequest) Reset() {
 	*x = GetShardDigestsRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3105,7 +3361,7 @@ func (x *GetShardDigestsRequest) String() string {
 func (*GetShardDigestsRequest) ProtoMessage() {}
 
 func (x *GetShardDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3118,7 +3374,7 @@ func (x *GetShardDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardDigestsRequest.ProtoReflect.Descriptor instead.
 func (*GetShardDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetShardDigestsRequest) GetNode() string {
@@ -3139,7 +3395,7 @@ type ShardDigest struct {
 
 func (x *ShardDigest) Reset() {
 	*x = ShardDigest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3151,7 +3407,7 @@ func (x *ShardDigest) String() string {
 func (*ShardDigest) ProtoMessage() {}
 
 func (x *ShardDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3164,7 +3420,7 @@ func (x *ShardDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDigest.ProtoReflect.Descriptor instead.
 func (*ShardDigest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ShardDigest) GetShard() uint32 {
@@ -3197,7 +3453,7 @@ type GetShardDigestsResponse struct {
 
 func (x *GetShardDigestsResponse) Reset() {
 	*x = GetShardDigestsResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3209,7 +3465,7 @@ func (x *GetShardDigestsResponse) String() string {
 func (*GetShardDigestsResponse) ProtoMessage() {}
 
 func (x *GetShardDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3222,7 +3478,7 @@ func (x *GetShardDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardDigestsResponse.ProtoReflect.Descriptor instead.
 func (*GetShardDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetShardDigestsResponse) GetDigests() []*ShardDigest {
@@ -3245,7 +3501,7 @@ type ClearLostStateRequest struct {
 
 func (x *ClearLostStateRequest) Reset() {
 	*x = ClearLostStateRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3257,7 +3513,7 @@ func (x *ClearLostStateRequest) String() string {
 func (*ClearLostStateRequest) ProtoMessage() {}
 
 func (x *ClearLostStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3270,7 +3526,7 @@ func (x *ClearLostStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLostStateRequest.ProtoReflect.Descriptor instead.
 func (*ClearLostStateRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ClearLostStateRequest) GetNode() string {
@@ -3303,7 +3559,7 @@ type ClearLostStateResponse struct {
 
 func (x *ClearLostStateResponse) Reset() {
 	*x = ClearLostStateResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[36]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3315,7 +3571,7 @@ func (x *ClearLostStateResponse) String() string {
 func (*ClearLostStateResponse) ProtoMessage() {}
 
 func (x *ClearLostStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[36]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3328,7 +3584,7 @@ func (x *ClearLostStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLostStateResponse.ProtoReflect.Descriptor instead.
 func (*ClearLostStateResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ClearLostStateResponse) GetNodes() []string {
@@ -3352,7 +3608,7 @@ type GrantTrustRequest struct {
 
 func (x *GrantTrustRequest) Reset() {
 	*x = GrantTrustRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[37]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3364,7 +3620,7 @@ func (x *GrantTrustRequest) String() string {
 func (*GrantTrustRequest) ProtoMessage() {}
 
 func (x *GrantTrustRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[37]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3377,7 +3633,7 @@ func (x *GrantTrustRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantTrustRequest.ProtoReflect.Descriptor instead.
 func (*GrantTrustRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GrantTrustRequest) GetFencedNodes() []string {
@@ -3424,7 +3680,7 @@ type TrustDisksRequest struct {
 
 func (x *TrustDisksRequest) Reset() {
 	*x = TrustDisksRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[38]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3436,7 +3692,7 @@ func (x *TrustDisksRequest) String() string {
 func (*TrustDisksRequest) ProtoMessage() {}
 
 func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[38]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3449,7 +3705,7 @@ func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksRequest.ProtoReflect.Descriptor instead.
 func (*TrustDisksRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TrustDisksRequest) GetNode() string {
@@ -3495,7 +3751,7 @@ type TrustDisksResponse struct {
 
 func (x *TrustDisksResponse) Reset() {
 	*x = TrustDisksResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[39]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3507,7 +3763,7 @@ func (x *TrustDisksResponse) String() string {
 func (*TrustDisksResponse) ProtoMessage() {}
 
 func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[39]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3520,7 +3776,7 @@ func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksResponse.ProtoReflect.Descriptor instead.
 func (*TrustDisksResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TrustDisksResponse) GetNodes() []string {
@@ -3562,7 +3818,7 @@ type InstallMapRequest struct {
 
 func (x *InstallMapRequest) Reset() {
 	*x = InstallMapRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[40]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3574,7 +3830,7 @@ func (x *InstallMapRequest) String() string {
 func (*InstallMapRequest) ProtoMessage() {}
 
 func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[40]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3587,7 +3843,7 @@ func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapRequest.ProtoReflect.Descriptor instead.
 func (*InstallMapRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *InstallMapRequest) GetEncodedMap() []byte {
@@ -3612,7 +3868,7 @@ type InstallMapResponse struct {
 
 func (x *InstallMapResponse) Reset() {
 	*x = InstallMapResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[41]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3624,7 +3880,7 @@ func (x *InstallMapResponse) String() string {
 func (*InstallMapResponse) ProtoMessage() {}
 
 func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[41]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3637,7 +3893,7 @@ func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapResponse.ProtoReflect.Descriptor instead.
 func (*InstallMapResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 // PaymentStatus describes the money that is in no key. Amounts stop at the largest int64.
@@ -3663,7 +3919,7 @@ type PaymentStatus struct {
 
 func (x *PaymentStatus) Reset() {
 	*x = PaymentStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[42]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3675,7 +3931,7 @@ func (x *PaymentStatus) String() string {
 func (*PaymentStatus) ProtoMessage() {}
 
 func (x *PaymentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[42]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3688,7 +3944,7 @@ func (x *PaymentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentStatus.ProtoReflect.Descriptor instead.
 func (*PaymentStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PaymentStatus) GetHoldCount() int64 {
@@ -3751,7 +4007,7 @@ var File_wqkv_v1_admin_proto protoreflect.FileDescriptor
 
 const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13wqkv/v1/admin.proto\x12\awqkv.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x15wqkv/v1/archive.proto\x1a\x10wqkv/v1/kv.proto\x1a\x18wqkv/v1/monitoring.proto\"\xbe\x03\n" +
+	"\x13wqkv/v1/admin.proto\x12\awqkv.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15wqkv/v1/archive.proto\x1a\x10wqkv/v1/kv.proto\x1a\x18wqkv/v1/monitoring.proto\"\xbe\x03\n" +
 	"\x0fClusterSettings\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -3763,7 +4019,26 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\tcell_size\x18\a \x01(\rR\bcellSize\x12N\n" +
 	"\x15idempotency_retention\x18\b \x01(\v2\x19.google.protobuf.DurationR\x14idempotencyRetention\x12\x1f\n" +
 	"\vfor_restore\x18\t \x01(\bR\n" +
-	"forRestore\"\x14\n" +
+	"forRestore\"A\n" +
+	"\x17CheckArchiveFileRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xb7\x01\n" +
+	"\x0fArchiveFileCopy\x12\x16\n" +
+	"\x06intact\x18\x01 \x01(\bR\x06intact\x12\x16\n" +
+	"\x06listed\x18\x02 \x01(\bR\x06listed\x12\x14\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\x12!\n" +
+	"\frecord_count\x18\x04 \x01(\x04R\vrecordCount\x12;\n" +
+	"\vsent_before\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"sentBefore\"F\n" +
+	"\x16DropArchiveFileRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aconfirm\x18\x02 \x01(\bR\aconfirm\"\xa9\x01\n" +
+	"\x17DropArchiveFileResponse\x12\x18\n" +
+	"\adropped\x18\x01 \x01(\bR\adropped\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12!\n" +
+	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount\x12;\n" +
+	"\vsent_before\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"sentBefore\"\x14\n" +
 	"\x12GetSettingsRequest\"\xaa\x01\n" +
 	"\x12SetSettingsRequest\x12?\n" +
 	"\x06values\x18\x01 \x03(\v2'.wqkv.v1.SetSettingsRequest.ValuesEntryR\x06values\x12\x18\n" +
@@ -4098,8 +4373,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x0etransit_amount\x18\x05 \x01(\x03R\rtransitAmount\x12#\n" +
 	"\rstalled_count\x18\x06 \x01(\x03R\fstalledCount\x128\n" +
 	"\x18idempotency_record_count\x18\a \x01(\x03R\x16idempotencyRecordCount\x12,\n" +
-	"\x12stopped_link_count\x18\b \x01(\x03R\x10stoppedLinkCount2\xa7\n" +
-	"\n" +
+	"\x12stopped_link_count\x18\b \x01(\x03R\x10stoppedLinkCount2\xcd\v\n" +
 	"\x05Admin\x12=\n" +
 	"\vGetNodeInfo\x12\x1b.wqkv.v1.GetNodeInfoRequest\x1a\x11.wqkv.v1.NodeInfo\x123\n" +
 	"\x04Init\x12\x14.wqkv.v1.InitRequest\x1a\x15.wqkv.v1.InitResponse\x12C\n" +
@@ -4121,7 +4395,9 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"GrantTrust\x12\x1a.wqkv.v1.GrantTrustRequest\x1a\x1b.wqkv.v1.TrustDisksResponse\x12E\n" +
 	"\n" +
-	"TrustDisks\x12\x1a.wqkv.v1.TrustDisksRequest\x1a\x1b.wqkv.v1.TrustDisksResponse\x12E\n" +
+	"TrustDisks\x12\x1a.wqkv.v1.TrustDisksRequest\x1a\x1b.wqkv.v1.TrustDisksResponse\x12N\n" +
+	"\x10CheckArchiveFile\x12 .wqkv.v1.CheckArchiveFileRequest\x1a\x18.wqkv.v1.ArchiveFileCopy\x12T\n" +
+	"\x0fDropArchiveFile\x12\x1f.wqkv.v1.DropArchiveFileRequest\x1a .wqkv.v1.DropArchiveFileResponse\x12E\n" +
 	"\n" +
 	"InstallMap\x12\x1a.wqkv.v1.InstallMapRequest\x1a\x1b.wqkv.v1.InstallMapResponseB)Z'bunting.example/wqkv/api/wqkv/v1;wqkvv1b\x06proto3"
 
@@ -4137,156 +4413,167 @@ func file_wqkv_v1_admin_proto_rawDescGZIP() []byte {
 	return file_wqkv_v1_admin_proto_rawDescData
 }
 
-var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*ClusterSettings)(nil),         // 0: wqkv.v1.ClusterSettings
-	(*GetSettingsRequest)(nil),      // 1: wqkv.v1.GetSettingsRequest
-	(*SetSettingsRequest)(nil),      // 2: wqkv.v1.SetSettingsRequest
-	(*Setting)(nil),                 // 3: wqkv.v1.Setting
-	(*SettingList)(nil),             // 4: wqkv.v1.SettingList
-	(*OldFormUse)(nil),              // 5: wqkv.v1.OldFormUse
-	(*GetNodeInfoRequest)(nil),      // 6: wqkv.v1.GetNodeInfoRequest
-	(*NodeInfo)(nil),                // 7: wqkv.v1.NodeInfo
-	(*InitRequest)(nil),             // 8: wqkv.v1.InitRequest
-	(*InitResponse)(nil),            // 9: wqkv.v1.InitResponse
-	(*Member)(nil),                  // 10: wqkv.v1.Member
-	(*ShardStatus)(nil),             // 11: wqkv.v1.ShardStatus
-	(*PeerHealth)(nil),              // 12: wqkv.v1.PeerHealth
-	(*Suppression)(nil),             // 13: wqkv.v1.Suppression
-	(*BlockedMove)(nil),             // 14: wqkv.v1.BlockedMove
-	(*GetNodeStatusRequest)(nil),    // 15: wqkv.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),              // 16: wqkv.v1.NodeStatus
-	(*GetClusterStatusRequest)(nil), // 17: wqkv.v1.GetClusterStatusRequest
-	(*NodeSummary)(nil),             // 18: wqkv.v1.NodeSummary
-	(*ClusterStatus)(nil),           // 19: wqkv.v1.ClusterStatus
-	(*ShowShardRequest)(nil),        // 20: wqkv.v1.ShowShardRequest
-	(*ReweightRequest)(nil),         // 21: wqkv.v1.ReweightRequest
-	(*AddNodesRequest)(nil),         // 22: wqkv.v1.AddNodesRequest
-	(*AdmitNodeRequest)(nil),        // 23: wqkv.v1.AdmitNodeRequest
-	(*AdmitNodeResponse)(nil),       // 24: wqkv.v1.AdmitNodeResponse
-	(*DrainNodeRequest)(nil),        // 25: wqkv.v1.DrainNodeRequest
-	(*RemoveNodeRequest)(nil),       // 26: wqkv.v1.RemoveNodeRequest
-	(*ReplaceNodeRequest)(nil),      // 27: wqkv.v1.ReplaceNodeRequest
-	(*MembershipResponse)(nil),      // 28: wqkv.v1.MembershipResponse
-	(*SetFaultRequest)(nil),         // 29: wqkv.v1.SetFaultRequest
-	(*DurationRange)(nil),           // 30: wqkv.v1.DurationRange
-	(*SetFaultResponse)(nil),        // 31: wqkv.v1.SetFaultResponse
-	(*GetShardDigestsRequest)(nil),  // 32: wqkv.v1.GetShardDigestsRequest
-	(*ShardDigest)(nil),             // 33: wqkv.v1.ShardDigest
-	(*GetShardDigestsResponse)(nil), // 34: wqkv.v1.GetShardDigestsResponse
-	(*ClearLostStateRequest)(nil),   // 35: wqkv.v1.ClearLostStateRequest
-	(*ClearLostStateResponse)(nil),  // 36: wqkv.v1.ClearLostStateResponse
-	(*GrantTrustRequest)(nil),       // 37: wqkv.v1.GrantTrustRequest
-	(*TrustDisksRequest)(nil),       // 38: wqkv.v1.TrustDisksRequest
-	(*TrustDisksResponse)(nil),      // 39: wqkv.v1.TrustDisksResponse
-	(*InstallMapRequest)(nil),       // 40: wqkv.v1.InstallMapRequest
-	(*InstallMapResponse)(nil),      // 41: wqkv.v1.InstallMapResponse
-	(*PaymentStatus)(nil),           // 42: wqkv.v1.PaymentStatus
-	nil,                             // 43: wqkv.v1.SetSettingsRequest.ValuesEntry
-	nil,                             // 44: wqkv.v1.InitResponse.OmittedAddressesEntry
-	nil,                             // 45: wqkv.v1.NodeStatus.CountersEntry
-	nil,                             // 46: wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	nil,                             // 47: wqkv.v1.InstallMapRequest.AddressHintsEntry
-	(*durationpb.Duration)(nil),     // 48: google.protobuf.Duration
-	(*ArchiveStatus)(nil),           // 49: wqkv.v1.ArchiveStatus
-	(*Load)(nil),                    // 50: wqkv.v1.Load
-	(*Event)(nil),                   // 51: wqkv.v1.Event
-	(*UnavailableFile)(nil),         // 52: wqkv.v1.UnavailableFile
-	(*DiskForecast)(nil),            // 53: wqkv.v1.DiskForecast
+	(*CheckArchiveFileRequest)(nil), // 1: wqkv.v1.CheckArchiveFileRequest
+	(*ArchiveFileCopy)(nil),         // 2: wqkv.v1.ArchiveFileCopy
+	(*DropArchiveFileRequest)(nil),  // 3: wqkv.v1.DropArchiveFileRequest
+	(*DropArchiveFileResponse)(nil), // 4: wqkv.v1.DropArchiveFileResponse
+	(*GetSettingsRequest)(nil),      // 5: wqkv.v1.GetSettingsRequest
+	(*SetSettingsRequest)(nil),      // 6: wqkv.v1.SetSettingsRequest
+	(*Setting)(nil),                 // 7: wqkv.v1.Setting
+	(*SettingList)(nil),             // 8: wqkv.v1.SettingList
+	(*OldFormUse)(nil),              // 9: wqkv.v1.OldFormUse
+	(*GetNodeInfoRequest)(nil),      // 10: wqkv.v1.GetNodeInfoRequest
+	(*NodeInfo)(nil),                // 11: wqkv.v1.NodeInfo
+	(*InitRequest)(nil),             // 12: wqkv.v1.InitRequest
+	(*InitResponse)(nil),            // 13: wqkv.v1.InitResponse
+	(*Member)(nil),                  // 14: wqkv.v1.Member
+	(*ShardStatus)(nil),             // 15: wqkv.v1.ShardStatus
+	(*PeerHealth)(nil),              // 16: wqkv.v1.PeerHealth
+	(*Suppression)(nil),             // 17: wqkv.v1.Suppression
+	(*BlockedMove)(nil),             // 18: wqkv.v1.BlockedMove
+	(*GetNodeStatusRequest)(nil),    // 19: wqkv.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),              // 20: wqkv.v1.NodeStatus
+	(*GetClusterStatusRequest)(nil), // 21: wqkv.v1.GetClusterStatusRequest
+	(*NodeSummary)(nil),             // 22: wqkv.v1.NodeSummary
+	(*ClusterStatus)(nil),           // 23: wqkv.v1.ClusterStatus
+	(*ShowShardRequest)(nil),        // 24: wqkv.v1.ShowShardRequest
+	(*ReweightRequest)(nil),         // 25: wqkv.v1.ReweightRequest
+	(*AddNodesRequest)(nil),         // 26: wqkv.v1.AddNodesRequest
+	(*AdmitNodeRequest)(nil),        // 27: wqkv.v1.AdmitNodeRequest
+	(*AdmitNodeResponse)(nil),       // 28: wqkv.v1.AdmitNodeResponse
+	(*DrainNodeRequest)(nil),        // 29: wqkv.v1.DrainNodeRequest
+	(*RemoveNodeRequest)(nil),       // 30: wqkv.v1.RemoveNodeRequest
+	(*ReplaceNodeRequest)(nil),      // 31: wqkv.v1.ReplaceNodeRequest
+	(*MembershipResponse)(nil),      // 32: wqkv.v1.MembershipResponse
+	(*SetFaultRequest)(nil),         // 33: wqkv.v1.SetFaultRequest
+	(*DurationRange)(nil),           // 34: wqkv.v1.DurationRange
+	(*SetFaultResponse)(nil),        // 35: wqkv.v1.SetFaultResponse
+	(*GetShardDigestsRequest)(nil),  // 36: wqkv.v1.GetShardDigestsRequest
+	(*ShardDigest)(nil),             // 37: wqkv.v1.ShardDigest
+	(*GetShardDigestsResponse)(nil), // 38: wqkv.v1.GetShardDigestsResponse
+	(*ClearLostStateRequest)(nil),   // 39: wqkv.v1.ClearLostStateRequest
+	(*ClearLostStateResponse)(nil),  // 40: wqkv.v1.ClearLostStateResponse
+	(*GrantTrustRequest)(nil),       // 41: wqkv.v1.GrantTrustRequest
+	(*TrustDisksRequest)(nil),       // 42: wqkv.v1.TrustDisksRequest
+	(*TrustDisksResponse)(nil),      // 43: wqkv.v1.TrustDisksResponse
+	(*InstallMapRequest)(nil),       // 44: wqkv.v1.InstallMapRequest
+	(*InstallMapResponse)(nil),      // 45: wqkv.v1.InstallMapResponse
+	(*PaymentStatus)(nil),           // 46: wqkv.v1.PaymentStatus
+	nil,                             // 47: wqkv.v1.SetSettingsRequest.ValuesEntry
+	nil,                             // 48: wqkv.v1.InitResponse.OmittedAddressesEntry
+	nil,                             // 49: wqkv.v1.NodeStatus.CountersEntry
+	nil,                             // 50: wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	nil,                             // 51: wqkv.v1.InstallMapRequest.AddressHintsEntry
+	(*durationpb.Duration)(nil),     // 52: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 53: google.protobuf.Timestamp
+	(*ArchiveStatus)(nil),           // 54: wqkv.v1.ArchiveStatus
+	(*Load)(nil),                    // 55: wqkv.v1.Load
+	(*Event)(nil),                   // 56: wqkv.v1.Event
+	(*UnavailableFile)(nil),         // 57: wqkv.v1.UnavailableFile
+	(*DiskForecast)(nil),            // 58: wqkv.v1.DiskForecast
 }
 var file_wqkv_v1_admin_proto_depIdxs = []int32{
-	48, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
-	48, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
-	48, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
-	43, // 3: wqkv.v1.SetSettingsRequest.values:type_name -> wqkv.v1.SetSettingsRequest.ValuesEntry
-	3,  // 4: wqkv.v1.SettingList.settings:type_name -> wqkv.v1.Setting
-	0,  // 5: wqkv.v1.InitRequest.settings:type_name -> wqkv.v1.ClusterSettings
-	0,  // 6: wqkv.v1.InitResponse.settings:type_name -> wqkv.v1.ClusterSettings
-	44, // 7: wqkv.v1.InitResponse.omitted_addresses:type_name -> wqkv.v1.InitResponse.OmittedAddressesEntry
-	10, // 8: wqkv.v1.ShardStatus.members:type_name -> wqkv.v1.Member
-	10, // 9: wqkv.v1.ShardStatus.previous_members:type_name -> wqkv.v1.Member
-	42, // 10: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
-	49, // 11: wqkv.v1.ShardStatus.archive:type_name -> wqkv.v1.ArchiveStatus
-	7,  // 12: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
-	11, // 13: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
-	12, // 14: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
-	45, // 15: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
-	50, // 16: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
-	51, // 17: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
-	13, // 18: wqkv.v1.NodeStatus.suppressions:type_name -> wqkv.v1.Suppression
-	14, // 19: wqkv.v1.NodeStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
-	5,  // 20: wqkv.v1.NodeStatus.old_forms:type_name -> wqkv.v1.OldFormUse
-	49, // 21: wqkv.v1.NodeStatus.archive:type_name -> wqkv.v1.ArchiveStatus
-	52, // 22: wqkv.v1.NodeStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
-	53, // 23: wqkv.v1.NodeStatus.disk:type_name -> wqkv.v1.DiskForecast
-	50, // 24: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
-	13, // 25: wqkv.v1.NodeSummary.suppressions:type_name -> wqkv.v1.Suppression
-	49, // 26: wqkv.v1.NodeSummary.archive:type_name -> wqkv.v1.ArchiveStatus
-	53, // 27: wqkv.v1.NodeSummary.disk:type_name -> wqkv.v1.DiskForecast
-	0,  // 28: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
-	18, // 29: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
-	11, // 30: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
-	50, // 31: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
-	51, // 32: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
-	42, // 33: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
-	14, // 34: wqkv.v1.ClusterStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
-	5,  // 35: wqkv.v1.ClusterStatus.old_forms:type_name -> wqkv.v1.OldFormUse
-	49, // 36: wqkv.v1.ClusterStatus.archive:type_name -> wqkv.v1.ArchiveStatus
-	52, // 37: wqkv.v1.ClusterStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
-	10, // 38: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
-	48, // 39: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
-	48, // 40: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
-	46, // 41: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	30, // 42: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
-	30, // 43: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
-	48, // 44: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
-	48, // 45: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
-	33, // 46: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
-	47, // 47: wqkv.v1.InstallMapRequest.address_hints:type_name -> wqkv.v1.InstallMapRequest.AddressHintsEntry
-	48, // 48: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
-	6,  // 49: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
-	8,  // 50: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
-	15, // 51: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
-	17, // 52: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
-	20, // 53: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
-	21, // 54: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
-	22, // 55: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
-	23, // 56: wqkv.v1.Admin.AdmitNode:input_type -> wqkv.v1.AdmitNodeRequest
-	25, // 57: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
-	26, // 58: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
-	27, // 59: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
-	1,  // 60: wqkv.v1.Admin.GetSettings:input_type -> wqkv.v1.GetSettingsRequest
-	2,  // 61: wqkv.v1.Admin.SetSettings:input_type -> wqkv.v1.SetSettingsRequest
-	29, // 62: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
-	32, // 63: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
-	35, // 64: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
-	37, // 65: wqkv.v1.Admin.GrantTrust:input_type -> wqkv.v1.GrantTrustRequest
-	38, // 66: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
-	40, // 67: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
-	7,  // 68: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
-	9,  // 69: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
-	16, // 70: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
-	19, // 71: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
-	11, // 72: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
-	11, // 73: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
-	28, // 74: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
-	24, // 75: wqkv.v1.Admin.AdmitNode:output_type -> wqkv.v1.AdmitNodeResponse
-	28, // 76: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
-	28, // 77: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
-	28, // 78: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
-	4,  // 79: wqkv.v1.Admin.GetSettings:output_type -> wqkv.v1.SettingList
-	4,  // 80: wqkv.v1.Admin.SetSettings:output_type -> wqkv.v1.SettingList
-	31, // 81: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
-	34, // 82: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
-	36, // 83: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
-	39, // 84: wqkv.v1.Admin.GrantTrust:output_type -> wqkv.v1.TrustDisksResponse
-	39, // 85: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
-	41, // 86: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
-	68, // [68:87] is the sub-list for method output_type
-	49, // [49:68] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	52, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
+	52, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
+	52, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
+	53, // 3: wqkv.v1.ArchiveFileCopy.sent_before:type_name -> google.protobuf.Timestamp
+	53, // 4: wqkv.v1.DropArchiveFileResponse.sent_before:type_name -> google.protobuf.Timestamp
+	47, // 5: wqkv.v1.SetSettingsRequest.values:type_name -> wqkv.v1.SetSettingsRequest.ValuesEntry
+	7,  // 6: wqkv.v1.SettingList.settings:type_name -> wqkv.v1.Setting
+	0,  // 7: wqkv.v1.InitRequest.settings:type_name -> wqkv.v1.ClusterSettings
+	0,  // 8: wqkv.v1.InitResponse.settings:type_name -> wqkv.v1.ClusterSettings
+	48, // 9: wqkv.v1.InitResponse.omitted_addresses:type_name -> wqkv.v1.InitResponse.OmittedAddressesEntry
+	14, // 10: wqkv.v1.ShardStatus.members:type_name -> wqkv.v1.Member
+	14, // 11: wqkv.v1.ShardStatus.previous_members:type_name -> wqkv.v1.Member
+	46, // 12: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	54, // 13: wqkv.v1.ShardStatus.archive:type_name -> wqkv.v1.ArchiveStatus
+	11, // 14: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
+	15, // 15: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
+	16, // 16: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
+	49, // 17: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
+	55, // 18: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
+	56, // 19: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
+	17, // 20: wqkv.v1.NodeStatus.suppressions:type_name -> wqkv.v1.Suppression
+	18, // 21: wqkv.v1.NodeStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
+	9,  // 22: wqkv.v1.NodeStatus.old_forms:type_name -> wqkv.v1.OldFormUse
+	54, // 23: wqkv.v1.NodeStatus.archive:type_name -> wqkv.v1.ArchiveStatus
+	57, // 24: wqkv.v1.NodeStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
+	58, // 25: wqkv.v1.NodeStatus.disk:type_name -> wqkv.v1.DiskForecast
+	55, // 26: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
+	17, // 27: wqkv.v1.NodeSummary.suppressions:type_name -> wqkv.v1.Suppression
+	54, // 28: wqkv.v1.NodeSummary.archive:type_name -> wqkv.v1.ArchiveStatus
+	58, // 29: wqkv.v1.NodeSummary.disk:type_name -> wqkv.v1.DiskForecast
+	0,  // 30: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
+	22, // 31: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
+	15, // 32: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
+	55, // 33: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
+	56, // 34: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
+	46, // 35: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	18, // 36: wqkv.v1.ClusterStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
+	9,  // 37: wqkv.v1.ClusterStatus.old_forms:type_name -> wqkv.v1.OldFormUse
+	54, // 38: wqkv.v1.ClusterStatus.archive:type_name -> wqkv.v1.ArchiveStatus
+	57, // 39: wqkv.v1.ClusterStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
+	14, // 40: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
+	52, // 41: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
+	52, // 42: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
+	50, // 43: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	34, // 44: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
+	34, // 45: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
+	52, // 46: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
+	52, // 47: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
+	37, // 48: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
+	51, // 49: wqkv.v1.InstallMapRequest.address_hints:type_name -> wqkv.v1.InstallMapRequest.AddressHintsEntry
+	52, // 50: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
+	10, // 51: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
+	12, // 52: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
+	19, // 53: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
+	21, // 54: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
+	24, // 55: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
+	25, // 56: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
+	26, // 57: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
+	27, // 58: wqkv.v1.Admin.AdmitNode:input_type -> wqkv.v1.AdmitNodeRequest
+	29, // 59: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
+	30, // 60: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
+	31, // 61: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
+	5,  // 62: wqkv.v1.Admin.GetSettings:input_type -> wqkv.v1.GetSettingsRequest
+	6,  // 63: wqkv.v1.Admin.SetSettings:input_type -> wqkv.v1.SetSettingsRequest
+	33, // 64: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
+	36, // 65: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
+	39, // 66: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
+	41, // 67: wqkv.v1.Admin.GrantTrust:input_type -> wqkv.v1.GrantTrustRequest
+	42, // 68: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
+	1,  // 69: wqkv.v1.Admin.CheckArchiveFile:input_type -> wqkv.v1.CheckArchiveFileRequest
+	3,  // 70: wqkv.v1.Admin.DropArchiveFile:input_type -> wqkv.v1.DropArchiveFileRequest
+	44, // 71: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
+	11, // 72: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
+	13, // 73: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
+	20, // 74: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
+	23, // 75: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
+	15, // 76: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
+	15, // 77: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
+	32, // 78: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
+	28, // 79: wqkv.v1.Admin.AdmitNode:output_type -> wqkv.v1.AdmitNodeResponse
+	32, // 80: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
+	32, // 81: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
+	32, // 82: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
+	8,  // 83: wqkv.v1.Admin.GetSettings:output_type -> wqkv.v1.SettingList
+	8,  // 84: wqkv.v1.Admin.SetSettings:output_type -> wqkv.v1.SettingList
+	35, // 85: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
+	38, // 86: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
+	40, // 87: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
+	43, // 88: wqkv.v1.Admin.GrantTrust:output_type -> wqkv.v1.TrustDisksResponse
+	43, // 89: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
+	2,  // 90: wqkv.v1.Admin.CheckArchiveFile:output_type -> wqkv.v1.ArchiveFileCopy
+	4,  // 91: wqkv.v1.Admin.DropArchiveFile:output_type -> wqkv.v1.DropArchiveFileResponse
+	45, // 92: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
+	72, // [72:93] is the sub-list for method output_type
+	51, // [51:72] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_admin_proto_init() }
@@ -4297,11 +4584,11 @@ func file_wqkv_v1_admin_proto_init() {
 	file_wqkv_v1_archive_proto_init()
 	file_wqkv_v1_kv_proto_init()
 	file_wqkv_v1_monitoring_proto_init()
-	file_wqkv_v1_admin_proto_msgTypes[20].OneofWrappers = []any{
+	file_wqkv_v1_admin_proto_msgTypes[24].OneofWrappers = []any{
 		(*ShowShardRequest_Key)(nil),
 		(*ShowShardRequest_Shard)(nil),
 	}
-	file_wqkv_v1_admin_proto_msgTypes[21].OneofWrappers = []any{
+	file_wqkv_v1_admin_proto_msgTypes[25].OneofWrappers = []any{
 		(*ReweightRequest_Key)(nil),
 		(*ReweightRequest_Shard)(nil),
 	}
@@ -4311,7 +4598,7 @@ func file_wqkv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wqkv_v1_admin_proto_rawDesc), len(file_wqkv_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   48,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

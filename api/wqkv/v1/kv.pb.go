@@ -304,14 +304,14 @@ type PutRequest struct {
 	ExpectedVersion *uint64 `protobuf:"varint,4,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"`
 	// Apply at any version.
 	Overwrite bool `protobuf:"varint,5,opt,name=overwrite,proto3" json:"overwrite,omitempty"`
-	// 1 to 255 bytes, scoped to key, in place of request_id. It is kept for idempotency_retention.
+	// 1 to 255 bytes, scoped to key, in place of request_id. It names one write, by default for good.
 	IdempotencyKey string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// Stores a decimal int64, as Add and Transfer need it.
 	Balance *int64 `protobuf:"varint,7,opt,name=balance,proto3,oneof" json:"balance,omitempty"`
 	// The same as value, but any bytes are accepted.
 	BinaryValue []byte `protobuf:"bytes,8,opt,name=binary_value,json=binaryValue,proto3,oneof" json:"binary_value,omitempty"`
 	// With idempotency_key: the time of the first send, which every resend repeats.
-	// Without it, a resend after idempotency_retention applies again.
+	// A cluster that can forget keys requires it: see the setting require_first_sent_at.
 	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -499,10 +499,10 @@ type DeleteRequest struct {
 	ExpectedVersion *uint64 `protobuf:"varint,3,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"`
 	// Apply at any version.
 	Overwrite bool `protobuf:"varint,4,opt,name=overwrite,proto3" json:"overwrite,omitempty"`
-	// 1 to 255 bytes, scoped to key, in place of request_id. It is kept for idempotency_retention.
+	// 1 to 255 bytes, scoped to key, in place of request_id. It names one write, by default for good.
 	IdempotencyKey string `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// With idempotency_key: the time of the first send, which every resend repeats.
-	// Without it, a resend after idempotency_retention applies again.
+	// A cluster that can forget keys requires it: see the setting require_first_sent_at.
 	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -655,10 +655,10 @@ type AddRequest struct {
 	MaxBalance *int64 `protobuf:"varint,5,opt,name=max_balance,json=maxBalance,proto3,oneof" json:"max_balance,omitempty"`
 	// Treat a missing key as balance 0.
 	Create bool `protobuf:"varint,6,opt,name=create,proto3" json:"create,omitempty"`
-	// 1 to 255 bytes, scoped to key, in place of request_id. It is kept for idempotency_retention.
+	// 1 to 255 bytes, scoped to key, in place of request_id. It names one write, by default for good.
 	IdempotencyKey string `protobuf:"bytes,7,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// With idempotency_key: the time of the first send, which every resend repeats.
-	// Without it, a resend after idempotency_retention applies again.
+	// A cluster that can forget keys requires it: see the setting require_first_sent_at.
 	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1133,7 +1133,7 @@ type TransferRequest struct {
 	Amount int64 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
 	// A UUIDv7, or a UUIDv8 with that layout. A repeat returns the first outcome.
 	RequestId string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// 1 to 255 bytes, scoped to from, in place of request_id. It is kept for idempotency_retention.
+	// 1 to 255 bytes, scoped to from, in place of request_id. It names one write, by default for good.
 	IdempotencyKey string `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// The lowest allowed balance of from. Default: 0.
 	MinBalance int64 `protobuf:"varint,6,opt,name=min_balance,json=minBalance,proto3" json:"min_balance,omitempty"`
@@ -1142,7 +1142,7 @@ type TransferRequest struct {
 	// Deprecated: Marked as deprecated in wqkv/v1/kv.proto.
 	HoldTimeout *durationpb.Duration `protobuf:"bytes,7,opt,name=hold_timeout,json=holdTimeout,proto3" json:"hold_timeout,omitempty"`
 	// With idempotency_key: the time of the first send, which every resend repeats.
-	// Without it, a resend after idempotency_retention applies again.
+	// A cluster that can forget keys requires it: see the setting require_first_sent_at.
 	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1316,14 +1316,14 @@ type HoldRequest struct {
 	Amount int64 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
 	// A UUIDv7, or a UUIDv8 with that layout. A repeat returns the first outcome.
 	RequestId string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// 1 to 255 bytes, scoped to from, in place of request_id. It is kept for idempotency_retention.
+	// 1 to 255 bytes, scoped to from, in place of request_id. It names one write, by default for good.
 	IdempotencyKey string `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// The lowest allowed balance of from. Default: 0.
 	MinBalance int64 `protobuf:"varint,6,opt,name=min_balance,json=minBalance,proto3" json:"min_balance,omitempty"`
 	// Required: the time after which the amount returns to from, from 1 ms to 366 days.
 	HoldTimeout *durationpb.Duration `protobuf:"bytes,7,opt,name=hold_timeout,json=holdTimeout,proto3" json:"hold_timeout,omitempty"`
 	// With idempotency_key: the time of the first send, which every resend repeats.
-	// Without it, a resend after idempotency_retention applies again.
+	// A cluster that can forget keys requires it: see the setting require_first_sent_at.
 	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -13,7 +13,7 @@ import (
 )
 
 func newRecoverCommand() *cobra.Command {
-	return newParentCommand("recover", "Override automatic recovery", newClearLostStateCommand(), newTrustDisksCommand(), newResetLinksCommand())
+	return newParentCommand("recover", "Override automatic recovery", newClearLostStateCommand(), newTrustDisksCommand(), newResetLinksCommand(), newDropFileCommand())
 }
 
 func newTrustDisksCommand() *cobra.Command {

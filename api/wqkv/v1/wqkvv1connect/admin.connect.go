@@ -69,6 +69,10 @@ const (
 	AdminGrantTrustProcedure = "/wqkv.v1.Admin/GrantTrust"
 	// AdminTrustDisksProcedure is the fully-qualified name of the Admin's TrustDisks RPC.
 	AdminTrustDisksProcedure = "/wqkv.v1.Admin/TrustDisks"
+	// AdminCheckArchiveFileProcedure is the fully-qualified name of the Admin's CheckArchiveFile RPC.
+	AdminCheckArchiveFileProcedure = "/wqkv.v1.Admin/CheckArchiveFile"
+	// AdminDropArchiveFileProcedure is the fully-qualified name of the Admin's DropArchiveFile RPC.
+	AdminDropArchiveFileProcedure = "/wqkv.v1.Admin/DropArchiveFile"
 	// AdminInstallMapProcedure is the fully-qualified name of the Admin's InstallMap RPC.
 	AdminInstallMapProcedure = "/wqkv.v1.Admin/InstallMap"
 )
@@ -118,6 +122,11 @@ type AdminClient interface {
 	GrantTrust(context.Context, *connect.Request[v1.GrantTrustRequest]) (*connect.Response[v1.TrustDisksResponse], error)
 	// TrustDisks is GrantTrust under the name that commit ef65440 answers too, with a trust that counts in any quorum.
 	TrustDisks(context.Context, *connect.Request[v1.TrustDisksRequest]) (*connect.Response[v1.TrustDisksResponse], error)
+	// CheckArchiveFile reads one node's copy of an archive file.
+	CheckArchiveFile(context.Context, *connect.Request[v1.CheckArchiveFileRequest]) (*connect.Response[v1.ArchiveFileCopy], error)
+	// DropArchiveFile gives up an archive file that has no good copy, so that its idempotency keys count as forgotten.
+	// It first sets require_first_sent_at. It fails while a node has a good copy, or may have one and does not answer.
+	DropArchiveFile(context.Context, *connect.Request[v1.DropArchiveFileRequest]) (*connect.Response[v1.DropArchiveFileResponse], error)
 	// InstallMap delivers a cluster map. Only nodes may call it.
 	InstallMap(context.Context, *connect.Request[v1.InstallMapRequest]) (*connect.Response[v1.InstallMapResponse], error)
 }
@@ -241,6 +250,18 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(adminMethods.ByName("TrustDisks")),
 			connect.WithClientOptions(opts...),
 		),
+		checkArchiveFile: connect.NewClient[v1.CheckArchiveFileRequest, v1.ArchiveFileCopy](
+			httpClient,
+			baseURL+AdminCheckArchiveFileProcedure,
+			connect.WithSchema(adminMethods.ByName("CheckArchiveFile")),
+			connect.WithClientOptions(opts...),
+		),
+		dropArchiveFile: connect.NewClient[v1.DropArchiveFileRequest, v1.DropArchiveFileResponse](
+			httpClient,
+			baseURL+AdminDropArchiveFileProcedure,
+			connect.WithSchema(adminMethods.ByName("DropArchiveFile")),
+			connect.WithClientOptions(opts...),
+		),
 		installMap: connect.NewClient[v1.InstallMapRequest, v1.InstallMapResponse](
 			httpClient,
 			baseURL+AdminInstallMapProcedure,
@@ -270,6 +291,8 @@ type adminClient struct {
 	clearLostState   *connect.Client[v1.ClearLostStateRequest, v1.ClearLostStateResponse]
 	grantTrust       *connect.Client[v1.GrantTrustRequest, v1.TrustDisksResponse]
 	trustDisks       *connect.Client[v1.TrustDisksRequest, v1.TrustDisksResponse]
+	checkArchiveFile *connect.Client[v1.CheckArchiveFileRequest, v1.ArchiveFileCopy]
+	dropArchiveFile  *connect.Client[v1.DropArchiveFileRequest, v1.DropArchiveFileResponse]
 	installMap       *connect.Client[v1.InstallMapRequest, v1.InstallMapResponse]
 }
 
@@ -363,6 +386,16 @@ func (c *adminClient) TrustDisks(ctx context.Context, req *connect.Request[v1.Tr
 	return c.trustDisks.CallUnary(ctx, req)
 }
 
+// CheckArchiveFile calls wqkv.v1.Admin.CheckArchiveFile.
+func (c *adminClient) CheckArchiveFile(ctx context.Context, req *connect.Request[v1.CheckArchiveFileRequest]) (*connect.Response[v1.ArchiveFileCopy], error) {
+	return c.checkArchiveFile.CallUnary(ctx, req)
+}
+
+// DropArchiveFile calls wqkv.v1.Admin.DropArchiveFile.
+func (c *adminClient) DropArchiveFile(ctx context.Context, req *connect.Request[v1.DropArchiveFileRequest]) (*connect.Response[v1.DropArchiveFileResponse], error) {
+	return c.dropArchiveFile.CallUnary(ctx, req)
+}
+
 // InstallMap calls wqkv.v1.Admin.InstallMap.
 func (c *adminClient) InstallMap(ctx context.Context, req *connect.Request[v1.InstallMapRequest]) (*connect.Response[v1.InstallMapResponse], error) {
 	return c.installMap.CallUnary(ctx, req)
@@ -413,6 +446,11 @@ type AdminHandler interface {
 	GrantTrust(context.Context, *connect.Request[v1.GrantTrustRequest]) (*connect.Response[v1.TrustDisksResponse], error)
 	// TrustDisks is GrantTrust under the name that commit ef65440 answers too, with a trust that counts in any quorum.
 	TrustDisks(context.Context, *connect.Request[v1.TrustDisksRequest]) (*connect.Response[v1.TrustDisksResponse], error)
+	// CheckArchiveFile reads one node's copy of an archive file.
+	CheckArchiveFile(context.Context, *connect.Request[v1.CheckArchiveFileRequest]) (*connect.Response[v1.ArchiveFileCopy], error)
+	// DropArchiveFile gives up an archive file that has no good copy, so that its idempotency keys count as forgotten.
+	// It first sets require_first_sent_at. It fails while a node has a good copy, or may have one and does not answer.
+	DropArchiveFile(context.Context, *connect.Request[v1.DropArchiveFileRequest]) (*connect.Response[v1.DropArchiveFileResponse], error)
 	// InstallMap delivers a cluster map. Only nodes may call it.
 	InstallMap(context.Context, *connect.Request[v1.InstallMapRequest]) (*connect.Response[v1.InstallMapResponse], error)
 }
@@ -532,6 +570,18 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(adminMethods.ByName("TrustDisks")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminCheckArchiveFileHandler := connect.NewUnaryHandler(
+		AdminCheckArchiveFileProcedure,
+		svc.CheckArchiveFile,
+		connect.WithSchema(adminMethods.ByName("CheckArchiveFile")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminDropArchiveFileHandler := connect.NewUnaryHandler(
+		AdminDropArchiveFileProcedure,
+		svc.DropArchiveFile,
+		connect.WithSchema(adminMethods.ByName("DropArchiveFile")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminInstallMapHandler := connect.NewUnaryHandler(
 		AdminInstallMapProcedure,
 		svc.InstallMap,
@@ -576,6 +626,10 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 			adminGrantTrustHandler.ServeHTTP(w, r)
 		case AdminTrustDisksProcedure:
 			adminTrustDisksHandler.ServeHTTP(w, r)
+		case AdminCheckArchiveFileProcedure:
+			adminCheckArchiveFileHandler.ServeHTTP(w, r)
+		case AdminDropArchiveFileProcedure:
+			adminDropArchiveFileHandler.ServeHTTP(w, r)
 		case AdminInstallMapProcedure:
 			adminInstallMapHandler.ServeHTTP(w, r)
 		default:
@@ -657,6 +711,14 @@ func (UnimplementedAdminHandler) GrantTrust(context.Context, *connect.Request[v1
 
 func (UnimplementedAdminHandler) TrustDisks(context.Context, *connect.Request[v1.TrustDisksRequest]) (*connect.Response[v1.TrustDisksResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.Admin.TrustDisks is not implemented"))
+}
+
+func (UnimplementedAdminHandler) CheckArchiveFile(context.Context, *connect.Request[v1.CheckArchiveFileRequest]) (*connect.Response[v1.ArchiveFileCopy], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.Admin.CheckArchiveFile is not implemented"))
+}
+
+func (UnimplementedAdminHandler) DropArchiveFile(context.Context, *connect.Request[v1.DropArchiveFileRequest]) (*connect.Response[v1.DropArchiveFileResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.Admin.DropArchiveFile is not implemented"))
 }
 
 func (UnimplementedAdminHandler) InstallMap(context.Context, *connect.Request[v1.InstallMapRequest]) (*connect.Response[v1.InstallMapResponse], error) {
