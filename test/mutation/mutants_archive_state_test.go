@@ -16,8 +16,8 @@ func init() {
 			original: "check.LastTail >= s.catalog", replacement: "check.LastTail+1 >= s.catalog",
 		},
 		{
-			name: "check_omits_unkeyed_hash", file: check,
-			original: "keySecret == nil || s.mayHaveUnkeyedRecords", replacement: "keySecret == nil",
+			name: "check_omits_unkeyed_hash", file: archive,
+			original: "a.hasUnkeyedRecords || mayBeUnkeyed(id, first)", replacement: "false",
 		},
 		{
 			name: "view_omits_frozen_tail", file: "core/outcome/archive_view.go",

@@ -73,7 +73,7 @@ func (s *Store) resolveWrite(request *command.Command, keyHash uint64, result *c
 	case found || isForgettable:
 		*result = command.Result{Status: command.StatusNotFound, Reason: command.ReasonExpired}
 	default:
-		first = outcome.First{Reason: command.ReasonCanceled}
+		first = s.outcomes.BuildCancellation(&digest)
 		s.outcomes.RecordOutcome(&digest, first, nil)
 		first.FillResult(result)
 	}

@@ -21,6 +21,8 @@ type archiveState struct {
 	catalog archive.Catalog
 	// archivedCount is the number of records in the files of catalog. It counts some twice during a merge.
 	archivedCount int64
+	// hasUnkeyedRecords is false only if no tail has had a record with an unkeyed identity. It saves every check a second hash.
+	hasUnkeyedRecords bool
 	// check is that of the command in progress, and otherwise zero.
 	check command.Check
 }
@@ -69,13 +71,18 @@ func (s *State) addToTail(id Identity, first First, time archive.Time) {
 	if s.table != nil {
 		s.addEarlierRecords(s.table.TakeHash(id.Hash))
 	}
-	s.tail.addOutcome(id, first, time)
+	s.appendOutcome(id, first, time)
+}
+
+func (a *archiveState) appendOutcome(id Identity, first First, time archive.Time) {
+	a.hasUnkeyedRecords = a.hasUnkeyedRecords || mayBeUnkeyed(id, first)
+	a.tail.addOutcome(id, first, time)
 }
 
 // addEarlierRecords follows the removal of records from the EarlierTable.
 func (s *State) addEarlierRecords(records []Record) {
 	for _, record := range records {
-		s.tail.addOutcome(record.Identity, record.First, 0)
+		s.appendOutcome(record.Identity, record.First, 0)
 	}
 	s.ReleaseEmptyTable()
 }
@@ -192,7 +199,7 @@ func (s *State) RestoreArchived(record archive.Record) bool {
 }
 
 func (s *State) restoreToTail(id Identity, first First, time archive.Time) {
-	s.CheckRestoredFingerprint(first.Fingerprint)
+	s.mayHaveUnkeyedRecords = s.mayHaveUnkeyedRecords || mayBeUnkeyed(id, first)
 	s.hasUndatedRecords = true // a backup does not say which of its records are
 	newest, found := s.findRetained(id)
 	if !found || newest != first {

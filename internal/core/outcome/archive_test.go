@@ -220,3 +220,27 @@ func TestHoldFromVersion4ExpiresWithItsCaptureOfVersion5(t *testing.T) {
 	}
 	c.ExpectOutcome(hold, "applied")
 }
+
+func TestOnlyUnkeyedRecordsMakeChecksNeedSecondHash(t *testing.T) {
+	clusters := map[string]*kvtest.Cluster{
+		"version 3": kvtest.NewLegacyCluster(t, 1, map[string]int64{"a": 100}),
+		"version 4": newVersion4Cluster(t),
+	}
+	for name, expected := range map[string]int{"version 3": 2, "version 4": 1} {
+		c := &timedCluster{Cluster: clusters[name]}
+		hold := kvtest.WithKey("hold", kvtest.BuildTransfer("a", "b", 30, yearMs))
+		c.ExpectOutcome(hold, "applied")
+		c.ExpectOutcome(kvtest.DeriveCommand(command.Void, hold, 0), "applied")
+		c.raiseVersion()
+		c.SetSecrets()
+		c.ExpectOutcome(deriveDated(command.Resolve, buildDated("lost", c.getTimeMs(), hold)), "canceled")
+		for _, step := range []string{"upgrade", "restore"} {
+			c.passTime(0)
+			hashes := c.Shards[0].GetOutcomes().AppendCheckHashes(nil, hold.AppendTo(nil), command.HashKey(hold.Key))
+			if len(hashes) != expected {
+				t.Errorf("after the %s of %s, a check needs %d hashes, expected %d", step, name, len(hashes), expected)
+			}
+			c.restoreBackup(c.getTimeMs(), c.getTimeMs())
+		}
+	}
+}

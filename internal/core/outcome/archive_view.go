@@ -12,14 +12,18 @@ import (
 
 // archiveView is a frozen archiveState.
 type archiveView struct {
-	tail         recordLog
-	carriedBytes int64
-	frozen       *FrozenTail
-	catalog      archive.Catalog
+	tail              recordLog
+	carriedBytes      int64
+	frozen            *FrozenTail
+	catalog           archive.Catalog
+	hasUnkeyedRecords bool
 }
 
 func (a *archiveState) openView() archiveView {
-	return archiveView{tail: slices.Clone(a.tail.log), carriedBytes: a.carriedBytes, frozen: a.frozen, catalog: a.catalog}
+	return archiveView{
+		tail: slices.Clone(a.tail.log), carriedBytes: a.carriedBytes, frozen: a.frozen, catalog: a.catalog,
+		hasUnkeyedRecords: a.hasUnkeyedRecords,
+	}
 }
 
 // GetCatalog returns the shard's files.
@@ -55,6 +59,9 @@ func (s *View) YieldArchive(yield stateformat.YieldSection) bool {
 	if hasCatalog && !yield(stateformat.CatalogSection, s.catalog.AppendTo(nil)) {
 		return false
 	}
+	if s.hasUnkeyedRecords && !yield(stateformat.UnkeyedArchiveSection, nil) {
+		return false
+	}
 	if s.frozen != nil {
 		if !yield(stateformat.FreezeSection, binary.AppendUvarint(nil, uint64(s.frozen.time))) ||
 			!yieldChunks(stateformat.FrozenTailSection, s.frozen.records.log, yield) {
@@ -82,6 +89,8 @@ func (s *State) loadArchiveSection(tag stateformat.SectionTag, fields *codec.Rea
 	case stateformat.CatalogSection:
 		s.catalog = archive.ReadCatalog(fields)
 		s.countArchived()
+	case stateformat.UnkeyedArchiveSection:
+		s.hasUnkeyedRecords = true
 	case stateformat.FreezeSection:
 		s.frozen = &FrozenTail{Number: s.catalog.GetLastTail() + 1, time: archive.Time(fields.Count(int(archive.MaxTime)))}
 	case stateformat.FrozenTailSection:

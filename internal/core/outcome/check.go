@@ -6,7 +6,7 @@ import "bunting.example/wqkv/internal/core/command"
 const MaxCheckHashes = 2
 
 // AppendCheckHashes appends the hashes whose records the command.Check of an encoded command must have: none unless
-// it needs a check, that of its identity, and its unkeyed one too if the shard may have such records.
+// it needs a check, that of its identity, and its unkeyed one too if the archive may have such records.
 // They stay right for the tails that are frozen by now, whatever is applied before the command.
 func (s *State) AppendCheckHashes(dst []uint64, encoded []byte, keyHash uint64) []uint64 {
 	if !command.NeedsCheck(encoded) {
@@ -17,7 +17,7 @@ func (s *State) AppendCheckHashes(dst []uint64, encoded []byte, keyHash uint64) 
 	if keySecret != nil {
 		dst = append(dst, keySecret.HashBytes(s.scratch))
 	}
-	if keySecret == nil || s.mayHaveUnkeyedRecords {
+	if keySecret == nil || s.mayHaveUnkeyedRecords && s.hasUnkeyedRecords {
 		dst = append(dst, s.unkeyed.HashIdentity(s.scratch))
 	}
 	return dst

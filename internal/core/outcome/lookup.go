@@ -95,6 +95,12 @@ func (s *State) RecordOutcome(digest *Digest, first First, value []byte) {
 	}
 }
 
+// These are the fingerprints of the closings that return a whole hold.
+const (
+	VoidFingerprint   = 0
+	ExpiryFingerprint = 2
+)
+
 // PresumedCancellation is the fingerprint of a cancellation that did not rule out a forgotten record.
 const PresumedCancellation = 1
 

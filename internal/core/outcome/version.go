@@ -92,6 +92,22 @@ func (s *State) SuspectUnkeyedRecords() {
 	}
 }
 
+// mayBeUnkeyed reports whether a retained outcome may have an unkeyed identity. The closing of a hold that was returned
+// has a constant as its fingerprint, and so counts as keyed: the record of its hold is always beside it, and decides.
+func mayBeUnkeyed(id Identity, first First) bool {
+	isReturn := id.IsClosing() && (first.Fingerprint == VoidFingerprint || first.Fingerprint == ExpiryFingerprint)
+	return first.Fingerprint <= math.MaxUint32 && !isReturn
+}
+
+// BuildCancellation returns the outcome that keeps the write of digest from applying. It applies to any arguments,
+// and from protocol version 5 has a fingerprint all the same, which shows that its identity is keyed.
+func (s *State) BuildCancellation(digest *Digest) First {
+	if s.legacy != nil {
+		return First{Reason: command.ReasonCanceled}
+	}
+	return First{Fingerprint: digest.Fingerprint, Reason: command.ReasonCanceled}
+}
+
 // CheckRestoredFingerprint follows the restore of a record. An unkeyed record's fingerprint has at most 32 bits.
 func (s *State) CheckRestoredFingerprint(fingerprint uint64) {
 	if fingerprint <= math.MaxUint32 {

@@ -20,8 +20,8 @@ import (
 // The fingerprint of a closing says what closed the hold. That of a Capture covers its amount, and is odd.
 // From protocol version 3, that of a Capture of the whole hold covers the hold's amount, is even and has wholeCaptureMark.
 const (
-	voidFingerprint   = 0
-	expiryFingerprint = 2
+	voidFingerprint   = outcome.VoidFingerprint
+	expiryFingerprint = outcome.ExpiryFingerprint
 	wholeCaptureMark  = 4
 )
 
@@ -145,7 +145,7 @@ func (s *State) closeMissingHold(closing *command.Command, digest outcome.Digest
 			"if it is recent, resend it first or pass its first_sent_at; otherwise reconcile it by reading")
 		return
 	case !found && !isForgettable:
-		s.outcomes.RecordOutcome(&digest, outcome.First{Reason: command.ReasonCanceled}, nil)
+		s.outcomes.RecordOutcome(&digest, s.outcomes.BuildCancellation(&digest), nil)
 	}
 	outcome.First{Reason: command.ReasonHoldNotFound}.FillResult(result)
 }

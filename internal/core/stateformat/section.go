@@ -52,11 +52,12 @@ const (
 
 // These sections have the archive of outcomes, from protocol version 5 on.
 const (
-	CatalogSection      SectionTag = 68
-	FreezeSection       SectionTag = 69
-	FrozenTailSection   SectionTag = 70
-	CarriedBytesSection SectionTag = 71
-	TailSection         SectionTag = 72
+	CatalogSection        SectionTag = 68
+	FreezeSection         SectionTag = 69
+	FrozenTailSection     SectionTag = 70
+	CarriedBytesSection   SectionTag = 71
+	TailSection           SectionTag = 72
+	UnkeyedArchiveSection SectionTag = 73
 )
 
 // RestoreCursorSection has the cursors of a restore in progress, from protocol version 5 on.
