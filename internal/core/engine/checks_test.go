@@ -557,3 +557,43 @@ func TestArchivedTransferIsAnsweredWhileDebitsAreRefused(t *testing.T) {
 		})
 	}
 }
+
+// The Add arrives in one turn, and its search ends in the next.
+func TestSearchThatEndsInATurnWaitsForIt(t *testing.T) {
+	t.Parallel()
+	c := startCheckCluster(t, disableFilters)
+	c.archiveIncrement("old")
+	submitTurn := func(step command.TurnStep) *scripted.Request {
+		return c.submitByKey(1, command.Command{Kind: command.Turn, Key: c.from, Turn: command.TurnArguments{Step: step}})
+	}
+	// An Add in a turn makes the later turns on its key exclusive.
+	c.expectBase(submitTurn(command.TurnTry), "101")
+	c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement("interrupting")), command.StatusOK)
+	c.waitForEmptyTails()
+	c.expectBase(submitTurn(command.TurnTry), "102")
+	next := submitTurn(command.TurnWait)
+	c.stallReads(allNodes...)
+	delayed := c.submitByKey(1, c.buildKeyedIncrement("delayed"))
+	c.Advance(stepInterval)
+	submitTurn(command.TurnEnd)
+	c.expectBase(next, "102")
+	c.resumeReads()
+	c.Advance(2 * stepInterval)
+	update := c.buildUpdate("102", "200")
+	update.Key = c.from
+	c.ExpectStatus(c.submitByKey(1, update), command.StatusOK)
+	c.ExpectStatus(delayed, command.StatusOK)
+	c.expectBalances(1, "201", "100")
+}
+
+func TestArchivedWriteIsAnsweredUnderReadOnly(t *testing.T) {
+	t.Parallel()
+	c := startCheckCluster(t)
+	write := c.archiveIncrement("old")
+	c.clusterMap = new(*c.clusterMap)
+	c.clusterMap.Version++
+	c.clusterMap.IsReadOnly = true
+	c.sendMap(allNodes...)
+	c.expectRefusal(c.submitByKey(1, c.buildKeyedIncrement("new")), command.StatusUnavailable, command.RefusalReadOnly)
+	c.resend(1, write)
+}

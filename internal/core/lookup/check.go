@@ -1,8 +1,6 @@
 package lookup
 
 import (
-	"slices"
-
 	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/outcome"
@@ -33,29 +31,47 @@ func (q *Query) GetLastTail() uint64 {
 func (n *Node) Check(query *Query) (command.Check, *Search) {
 	n.counters.Checks++
 	check := command.Check{LastTail: query.GetLastTail()}
-	shard := n.filters.findShard(query.Shard)
-	n.neededReads = n.neededReads[:0]
+	var reads []read
 	for _, hash := range query.Hashes {
 		if query.Frozen != nil {
 			query.Frozen.VisitRecords(hash, check.AddRecord)
 		}
-		for file := range query.Catalog.ListFiles(archive.Range{First: hash, Last: hash}) {
-			// A merged file can have both searched and newer tails. Its repeats of earlier records are harmless.
-			if file.Tails.Last <= query.Earlier.LastTail {
-				break
-			}
-			if shard.mayContain(file, hash) {
-				n.neededReads = append(n.neededReads, read{file: file, hash: hash})
+		// A probe is three cache misses. In a loop of their own, those of several filters overlap.
+		for _, listed := range n.listCandidates(query, hash) {
+			if !listed.hasFilter || listed.filter.MayContain(hash) {
+				reads = append(reads, read{file: listed.file, hash: hash})
 			}
 		}
 	}
-	if len(n.neededReads) == 0 {
+	if len(reads) == 0 {
 		appendRecords(&check, query.Earlier)
 		return check, nil
 	}
-	search := &Search{shard: query.Shard, newer: check, reads: slices.Clone(n.neededReads)}
+	search := &Search{shard: query.Shard, newer: check, reads: reads}
 	appendRecords(&search.older, query.Earlier)
 	return command.Check{}, search
+}
+
+// candidate is a file whose extent has the hash of a check.
+type candidate struct {
+	file      *archive.Descriptor
+	filter    archive.Filter
+	hasFilter bool
+}
+
+// listCandidates returns the files that query.Earlier does not cover, newest first. They are valid until the next call.
+func (n *Node) listCandidates(query *Query, hash uint64) []candidate {
+	shard := n.filters.findShard(query.Shard)
+	n.candidates = n.candidates[:0]
+	for file := range query.Catalog.ListFiles(archive.Range{First: hash, Last: hash}) {
+		// A merged file can have both searched and newer tails. Its repeats of earlier records are harmless.
+		if file.Tails.Last <= query.Earlier.LastTail {
+			break
+		}
+		filter, hasFilter := shard.findFilter(file)
+		n.candidates = append(n.candidates, candidate{file: file, filter: filter, hasFilter: hasFilter})
+	}
+	return n.candidates
 }
 
 // appendRecords copies the records of source, which must be older than those of dst.

@@ -34,7 +34,8 @@ type shardFilters struct {
 	// shareBytes is positive, and as of the last rebalance.
 	shareBytes int64
 	// filters and missing together are the chosen files. missing is in the order of loading.
-	filters map[archive.Name]archive.Filter
+	// Catalogs share their descriptors until a state copy, and a pointer is a much faster key than a name.
+	filters map[*archive.Descriptor]archive.Filter
 	missing []*archive.Descriptor
 	// The choice is the same for any allowance from chosenBytes to below nextBytes, which is 0 after a change of catalog.
 	chosenBytes, nextBytes int64
@@ -56,13 +57,25 @@ func (c *filterCache) findShard(id quorum.ShardID) *shardFilters {
 	return nil
 }
 
-// mayContain is true unless the filter of file is in memory and excludes hash. s may be nil.
-func (s *shardFilters) mayContain(file *archive.Descriptor, hash uint64) bool {
-	if s == nil {
-		return true
+// findFilter reports false unless the filter of file, a descriptor of the shard's catalog, is in memory. s may be nil.
+func (s *shardFilters) findFilter(file *archive.Descriptor) (filter archive.Filter, ok bool) {
+	if s != nil {
+		filter, ok = s.filters[file]
 	}
-	filter, ok := s.filters[file.Name]
-	return !ok || filter.MayContain(hash)
+	return filter, ok
+}
+
+// isExcluded reports that a filter in memory shows that the file with name has no record with hash. s may be nil.
+func (s *shardFilters) isExcluded(name archive.Name, hash uint64) bool {
+	if s == nil {
+		return false
+	}
+	for file := range s.catalog.ListFiles(archive.Range{First: hash, Last: hash}) {
+		if filter, ok := s.findFilter(file); ok && file.Name == name {
+			return !filter.MayContain(hash)
+		}
+	}
+	return false
 }
 
 func (c *filterCache) setCatalog(id quorum.ShardID, catalog *archive.Catalog) {
@@ -114,7 +127,7 @@ func (s *shardFilters) getDemand() float64 { return float64(s.totalBytes) / floa
 // chooseFilters takes each file that still fits, newest first, and frees the filters of the others.
 func (s *shardFilters) chooseFilters(allowanceBytes int64) {
 	previous := s.filters
-	s.filters = make(map[archive.Name]archive.Filter, len(previous))
+	s.filters = make(map[*archive.Descriptor]archive.Filter, len(previous))
 	s.missing = nil
 	s.chosenBytes = 0
 	s.nextBytes = math.MaxInt64
@@ -125,8 +138,8 @@ func (s *shardFilters) chooseFilters(allowanceBytes int64) {
 			continue
 		}
 		s.chosenBytes = neededBytes
-		if filter, ok := previous[file.Name]; ok {
-			s.filters[file.Name] = filter
+		if filter, ok := previous[file]; ok {
+			s.filters[file] = filter
 		} else {
 			s.missing = append(s.missing, file)
 		}
@@ -134,8 +147,8 @@ func (s *shardFilters) chooseFilters(allowanceBytes int64) {
 }
 
 // takeMissing removes a file from missing. It reports false if the file is no longer chosen, or has its filter.
-func (s *shardFilters) takeMissing(name archive.Name) bool {
-	index := slices.IndexFunc(s.missing, func(file *archive.Descriptor) bool { return file.Name == name })
+func (s *shardFilters) takeMissing(file *archive.Descriptor) bool {
+	index := slices.Index(s.missing, file)
 	if index >= 0 {
 		s.missing = slices.Delete(s.missing, index, index+1)
 	}

@@ -65,7 +65,7 @@ func (n *Node) startFilterLoad(shard *shardFilters) bool {
 	now := n.host.GetTime()
 	isDiskStalled := len(loader.localLoads) > 0 && now-loader.localLoads[0].startedAt > loadTimeout
 	index := slices.IndexFunc(shard.missing, func(file *archive.Descriptor) bool {
-		isOfFile := func(load *filterLoad) bool { return load.shard == shard && load.file.Name == file.Name }
+		isOfFile := func(load *filterLoad) bool { return load.file == file }
 		return !slices.ContainsFunc(loader.fetches, isOfFile) && (isDiskStalled || !slices.ContainsFunc(loader.localLoads, isOfFile))
 	})
 	if index < 0 {
@@ -138,11 +138,11 @@ func (n *Node) finishFilterLoad(load *filterLoad, filter archive.Filter, err err
 	n.loader.fetches = slices.DeleteFunc(n.loader.fetches, isFinished)
 	n.loader.scanAt = 0
 	shard := load.shard
-	if !shard.takeMissing(load.file.Name) {
+	if !shard.takeMissing(load.file) {
 		return
 	}
 	if err == nil {
-		shard.filters[load.file.Name] = filter
+		shard.filters[load.file] = filter
 		shard.failureCount = 0
 		return
 	}

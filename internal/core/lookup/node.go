@@ -76,9 +76,9 @@ type Node struct {
 	searchSet
 	// sources has an element for each node, this one included, that has been asked to read.
 	sources map[quorum.NodeID]*source
-	// neededReads and payload are reused, so that a check without a read allocates nothing.
-	neededReads []read
-	payload     []byte
+	// candidates and payload are reused, so that a check without a read allocates nothing.
+	candidates []candidate
+	payload    []byte
 }
 
 // Init makes n keep up to filterBytes of filters. bootID separates its searches from those of an earlier process.
@@ -103,6 +103,7 @@ func (n *Node) SetCatalog(shard quorum.ShardID, catalog *archive.Catalog) {
 func (n *Node) Flush() (dueAt time.Duration) {
 	n.startReadJobs()
 	if n.filters.hasChanged {
+		n.candidates = nil // they would keep evicted filters in memory
 		n.filters.rebalance(n.host)
 		n.loader.scanAt = 0
 	}

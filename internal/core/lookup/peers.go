@@ -56,7 +56,7 @@ func (n *Node) receiveRequest(from quorum.NodeID, request *replica.Message) erro
 	reader := codec.NewReader(request.Payload)
 	for reader.Len() > 0 {
 		needed := read{file: new(archive.ReadDescriptor(&reader)), hash: reader.Uint64()}
-		if shard.mayContain(needed.file, needed.hash) {
+		if !shard.isExcluded(needed.file.Name, needed.hash) {
 			task.reads = append(task.reads, needed)
 		} else {
 			needed.isDone = true

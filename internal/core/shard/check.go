@@ -42,7 +42,6 @@ func (s *Shard) checkWrite(admitted request, body []byte) (checked []byte, isRea
 }
 
 func (s *Shard) startSearch(write queuedWrite, search *lookup.Search) {
-	s.observeFiles() // the search may be for a new file, whose filter should load at once
 	deadline := write.receivedAt + replica.RoundTimeout + 4*s.replica.GetLatency(quorum.Write)
 	if !s.env.Lookups.StartSearch(search, deadline, func(result lookup.Result) { s.finishSearch(write, result, deadline) }) {
 		s.env.Refusals++
@@ -55,6 +54,11 @@ func (s *Shard) finishSearch(write queuedWrite, result lookup.Result, deadline t
 	case !s.IsLeader():
 		s.submitWrite(write.request, write.body)
 	case file == nil:
+		// The write has been in no queue, so it must not pass a turn that began meanwhile, or time out for its reads.
+		// After a stale result it searches again, within the same deadline.
+		if s.machine.getOutcomes().IsCheckCurrent(result.Check) {
+			write.receivedAt = s.env.Now
+		}
 		s.submitWrite(write.request, command.AppendChecked(nil, write.body, result.Check))
 	// The members delete a file once a merge has replaced it, which a new leader may not have applied yet.
 	case s.env.Now < deadline && (!s.machine.getOutcomes().GetCatalog().HasFile(file) || !s.HasCommittedInTerm()):

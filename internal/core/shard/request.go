@@ -13,9 +13,10 @@ type Ticket uint64
 
 // request is an admitted client request that has not been answered.
 type request struct {
-	ticket     Ticket
-	keyHash    uint64
-	sizeBytes  int
+	ticket    Ticket
+	keyHash   uint64
+	sizeBytes int
+	// receivedAt starts the timeouts. For a write that needed a search, it is the end of that.
 	receivedAt time.Duration
 }
 

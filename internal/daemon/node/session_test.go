@@ -69,6 +69,7 @@ func TestRequestsAreCheckedBeforeTheEngine(t *testing.T) {
 	key := buildKey(0)
 	get, add := c.buildRequest(buildGet(key)), c.buildRequest(buildAdd(key))
 	oversized := &command.Command{Kind: command.Put, Key: key, Value: make([]byte, command.MaxValueBytes+1), RequestID: command.NewRequestID()}
+	checkedAdd := command.AppendChecked(nil, add.Body, command.Check{LastTail: 1})
 	beginImport := command.SessionRequest{Shard: get.Shard, Body: new(command.BeginImportArguments{}.BuildCommand()).AppendTo(nil)}
 	for name, test := range map[string]struct {
 		access   Access
@@ -81,6 +82,8 @@ func TestRequestsAreCheckedBeforeTheEngine(t *testing.T) {
 		"missing shard":         {AccessAdmin, command.SessionRequest{Shard: 6, Body: get.Body}, command.StatusInvalid},
 		"oversized value":       {AccessAdmin, c.buildRequest(oversized), command.StatusInvalid},
 		"expire":                {AccessAdmin, c.buildRequest(new(command.ExpireArguments{}.BuildCommand())), command.StatusInvalid},
+		"checked write":         {AccessAdmin, command.SessionRequest{Shard: add.Shard, Body: checkedAdd}, command.StatusInvalid},
+		"relayed checked write": {AccessAdmin, command.SessionRequest{Shard: add.Shard, Body: checkedAdd, Flags: command.SessionRelay}, command.StatusInvalid},
 		"write as reader":       {AccessRead, add, command.StatusDenied},
 		"relay as reader":       {AccessRead, command.SessionRequest{Shard: add.Shard, Body: add.Body, Flags: command.SessionRelay}, command.StatusDenied},
 		"fence as writer":       {AccessWrite, c.buildRequest(new(command.FenceArguments{}.BuildCommand())), command.StatusDenied},

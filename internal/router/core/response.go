@@ -135,13 +135,13 @@ func (p *partition) recordFailure(op *operation, answered *attempt, result *comm
 		}
 	case command.StatusUnknown:
 	case command.StatusUnavailable:
-		// A restore, read_only or a stopped destination outlasts a call. Retries would only hold a permit, and risk being in flight
-		// at the deadline, which makes a write unknown. One covers a destination whose return the source has yet to log.
-		isDestinationStopped := result.Refusal == command.RefusalDestinationUnavailable && !op.isUncertain
+		// A restore, read_only, a stopped destination or an unreadable file outlasts a call. Retries would only hold a permit, and risk
+		// being in flight at the deadline, which makes a write unknown. One covers a return that the leader has yet to notice.
+		isLasting := (result.Refusal == command.RefusalDestinationUnavailable || result.Refusal == command.RefusalArchiveUnreadable) && !op.isUncertain
 		isClosed := result.Refusal == command.RefusalRestoring || result.Refusal == command.RefusalReadOnly
-		if isClosed || isDestinationStopped && previousRefusal == result.Refusal {
+		if isClosed || isLasting && previousRefusal == result.Refusal {
 			op.finalStatus, op.hasFinalStatus = status, true
-		} else if isDestinationStopped {
+		} else if isLasting {
 			op.refusalCount, base = max(op.refusalCount, immediateRetryCount), limit
 		}
 	case command.StatusExhausted:
