@@ -92,15 +92,23 @@ func (h *host) addFile(shard quorum.ShardID, fillerCount int, records ...archive
 	for range fillerCount {
 		builder.AddRecord(archive.Record{Hash: h.random.Uint64(), Body: body})
 	}
+	file := h.saveFile(shard, &builder)
+	if !catalog.AddTail(file) {
+		h.t.Fatalf("the catalog refuses tail %d", tail)
+	}
+	h.SetCatalog(shard, catalog)
+	return &file
+}
+
+func (h *host) saveFile(shard quorum.ShardID, builder *archive.Builder) archive.Descriptor {
 	file, content, err := builder.Build()
 	if err == nil {
 		err = h.disk.SaveFile(shard, &file, bytes.NewReader(content))
 	}
-	if err != nil || !catalog.AddTail(file) {
-		h.t.Fatalf("add tail %d: %v", tail, err)
+	if err != nil {
+		h.t.Fatal(err)
 	}
-	h.SetCatalog(shard, catalog)
-	return &file
+	return file
 }
 
 // runJobs returns once a Flush starts none.

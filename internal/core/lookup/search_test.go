@@ -1,6 +1,7 @@
 package lookup_test
 
 import (
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -61,6 +62,24 @@ func TestRecordsOfEachHashAreNewestFirst(t *testing.T) {
 	extended := h.startSearch(query)
 	h.runJobs()
 	expectBodies(t, *extended, "a4", "a3", "a2", "b2", "b1", "a1")
+}
+
+func TestExtendedCheckReadsAMergedFileThatHasANewerTail(t *testing.T) {
+	h := newHost(t, 0)
+	h.addFile(1, 10)
+	h.addFile(1, 10, buildRecord(7, "new"))
+	catalog := h.catalogs[1]
+	merge, _ := catalog.PrepareMerge(archive.Extent{Tails: archive.Range{First: 1, Last: 2}, Hashes: archive.AllHashes})
+	var builder archive.Builder
+	err := builder.LoadMerge(merge, func(name archive.Name) io.ReaderAt { return h.disk.GetData(archive.Key{Shard: 1, Name: name}) })
+	if err != nil || !catalog.AddMerged(h.saveFile(1, &builder)) {
+		t.Fatalf("merge the tails: %v", err)
+	}
+	query := h.buildQuery(1, 7)
+	query.Earlier.LastTail = 1
+	result := h.startSearch(query)
+	h.runJobs()
+	expectBodies(t, *result, "new")
 }
 
 // A restarted node can get the replies to its predecessor, whose searches may have had the same IDs.
