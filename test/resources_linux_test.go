@@ -15,6 +15,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/tools/devcluster"
 )
 
 // requireDiskRefusal writes new keys until one is refused for lack of disk space, and returns that key.
@@ -43,19 +44,27 @@ func (c *testCluster) requireRecoveryFromFullDisk(data dataSet, refusedKey strin
 	requireNoError(c.t, errors.Join(c.WaitForRecovery(c.t.Context()), c.CompareDigests(c.t.Context())))
 }
 
-func TestFullDiskRefusesAndRecovers(t *testing.T) {
-	c, config := prepareCluster(t, 5, 5)
-	config.ServerArguments = append(config.ServerArguments, "--min-free-disk", "4MiB")
-	var fillerPaths []string
+// mountSmallDisks mounts a tmpfs with options at each node's data directory, and returns those.
+func mountSmallDisks(t *testing.T, config devcluster.Config, options string) (directories []string) {
 	for index := range config.NodeCount {
 		directory := filepath.Join(config.DataDirectory, fmt.Sprint("n", index+1))
 		requireNoError(t, os.MkdirAll(directory, 0o700))
-		if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=32m"); err != nil && os.Getenv("CI") == "" {
+		if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, options); err != nil && os.Getenv("CI") == "" {
 			t.Skipf("cannot mount a tmpfs (%v); TestFreeSpaceLimitRefusesAndRecovers covers the refusal", err)
 		} else if err != nil {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { requireNoError(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
+		directories = append(directories, directory)
+	}
+	return directories
+}
+
+func TestFullDiskRefusesAndRecovers(t *testing.T) {
+	c, config := prepareCluster(t, 5, 5)
+	config.ServerArguments = append(config.ServerArguments, "--min-free-disk", "4MiB")
+	var fillerPaths []string
+	for _, directory := range mountSmallDisks(t, config, "size=32m") {
 		fillerPaths = append(fillerPaths, filepath.Join(directory, "filler"))
 	}
 	c.startNodes(config)

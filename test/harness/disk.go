@@ -3,20 +3,32 @@ package harness
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
-// DiskImage contains the files of a stopped node's data directory, by name.
+// DiskImage contains the files of a stopped node's data directory, by relative path.
 type DiskImage map[string][]byte
+
+// ListFiles returns the relative paths of the files in directory and its subdirectories.
+func ListFiles(directory string) (paths []string, err error) {
+	err = fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			paths = append(paths, path)
+		}
+		return err
+	})
+	return paths, err
+}
 
 // ReadDiskImage copies a data directory into memory.
 func ReadDiskImage(directory string) (DiskImage, error) {
-	entries, err := os.ReadDir(directory)
+	paths, err := ListFiles(directory)
 	image := DiskImage{}
-	for index := 0; index < len(entries) && err == nil; index++ {
-		name := entries[index].Name()
-		image[name], err = os.ReadFile(filepath.Join(directory, name))
+	for index := 0; index < len(paths) && err == nil; index++ {
+		image[paths[index]], err = os.ReadFile(filepath.Join(directory, paths[index]))
 	}
 	return image, err
 }
@@ -31,14 +43,15 @@ func (image DiskImage) RestoreAsCopy(directory string) error {
 
 // RestoreInPlace keeps the inodes, like the rollback of a block device. Only peers can detect that.
 func (image DiskImage) RestoreInPlace(directory string) error {
-	entries, err := os.ReadDir(directory)
-	for _, entry := range entries {
-		if _, found := image[entry.Name()]; !found {
-			err = errors.Join(err, os.Remove(filepath.Join(directory, entry.Name())))
+	paths, err := ListFiles(directory)
+	for _, path := range paths {
+		if _, ok := image[path]; !ok {
+			err = errors.Join(err, os.Remove(filepath.Join(directory, path)))
 		}
 	}
 	for name, content := range image {
-		err = errors.Join(err, os.WriteFile(filepath.Join(directory, name), content, 0o600))
+		path := filepath.Join(directory, name)
+		err = errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, content, 0o600))
 	}
 	return err
 }
@@ -52,6 +65,12 @@ func CorruptFiles(directory, pattern string) error {
 	}
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
+		if errors.Is(err, syscall.EISDIR) {
+			err = CorruptFiles(path, "*")
+			if err == nil {
+				continue
+			}
+		}
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,96 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"bunting.example/wqkv/client"
+)
+
+// waitForRefusal writes until a new write gets resource_exhausted with expectedText. It returns that write.
+func (l *keyedLedger) waitForRefusal(expectedText string) (refused client.AddRequest) {
+	l.cluster.t.Helper()
+	refused = l.buildRequest()
+	l.cluster.waitUntil(func(ctx context.Context) error {
+		err := l.sendRequest(ctx, refused)
+		if errors.Is(err, client.ErrResourceExhausted) && strings.Contains(err.Error(), expectedText) {
+			return nil
+		}
+		if err == nil {
+			refused = l.buildRequest()
+		}
+		return errors.Join(fmt.Errorf("expected resource_exhausted with %q", expectedText), err)
+	})
+	return refused
+}
+
+func TestFullDiskKeepsArchivedOutcomes(t *testing.T) {
+	const minFreeBytes = 8 << 20
+	c, config := prepareCluster(t, 5, 5)
+	config.ServerArguments = slices.Concat(config.ServerArguments, tinyArchiveArguments, []string{"--min-free-disk", fmt.Sprint(minFreeBytes)})
+	directories := mountSmallDisks(t, config, "size=64m")
+	c.startNodes(config)
+	ledger := c.openLedger("account", 1, 2, 3, 4, 5, 6, 7, 8)
+	ledger.isDated = true
+	requireNoError(t, ledger.write(2000))
+	c.waitForEqualArchives(c.Nodes...)
+	status, err := c.GetStatus(t.Context())
+	requireNoError(t, err)
+	if days := status.Nodes[0].Disk.GetDaysUntilFull(); days <= 0 || days > 14 {
+		t.Errorf("the forecast is %v, expected a small disk to be full within days", status.Nodes[0].Disk)
+	}
+
+	for _, directory := range directories {
+		if err := os.WriteFile(filepath.Join(directory, "filler"), make([]byte, 64<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("filling the disk returned %v", err)
+		}
+		// The log keeps a part of its room.
+		info, err := os.Stat(filepath.Join(directory, "filler"))
+		requireNoError(t, err)
+		requireNoError(t, os.Truncate(filepath.Join(directory, "filler"), info.Size()-minFreeBytes/4))
+	}
+	refused := ledger.waitForRefusal("disk")
+	c.waitForOutput("Shards that refuse new data at a memory or disk limit: 8 ", "status")
+	ledger.verify()
+	requireNoError(t, c.runCommand("settings", "set", "idempotency_retention=24h", "--confirm"))
+	requireNoError(t, errors.Join(c.KillNodes(c.Nodes...), c.RestartNodes(t.Context(), c.Nodes...)))
+	ledger.verify()
+
+	for _, directory := range directories {
+		requireNoError(t, os.Remove(filepath.Join(directory, "filler")))
+	}
+	c.waitUntil(func(ctx context.Context) error { return ledger.sendRequest(ctx, refused) })
+	requireNoError(t, ledger.write(400))
+	c.waitForEqualArchives(c.Nodes...)
+	ledger.verify()
+}
+
+// A regular file in place of the archive's directory makes every save fail, and leaves the log working.
+func TestShardWhoseFilesCannotBeSavedRefusesOnlyItsOwnWrites(t *testing.T) {
+	c := startCluster(t, 5, 5, slices.Concat(tinyArchiveArguments, []string{"--archive-max-tail-size", "16KiB"})...)
+	for _, node := range c.Nodes {
+		requireNoError(t, os.WriteFile(getArchiveDirectory(node), nil, 0o600))
+	}
+	merchant := c.openLedger("merchant", 1)
+	other := c.openLedger("other", 2)
+	requireNoError(t, merchant.write(300))
+	refused := merchant.waitForRefusal("wait for an archive file")
+	requireNoError(t, other.write(100))
+	merchant.verify()
+	c.waitForOutput("Shards that refuse new data at a memory or disk limit: 1 [1]", "status")
+
+	for _, node := range c.Nodes {
+		requireNoError(t, os.Remove(getArchiveDirectory(node)))
+	}
+	c.waitUntil(func(ctx context.Context) error { return merchant.sendRequest(ctx, refused) })
+	c.waitForEqualArchives(c.Nodes...)
+	merchant.verify()
+	other.verify()
+}
