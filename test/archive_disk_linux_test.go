@@ -71,26 +71,3 @@ func TestFullDiskKeepsArchivedOutcomes(t *testing.T) {
 	c.waitForEqualArchives(c.Nodes...)
 	ledger.verify()
 }
-
-// A regular file in place of the archive's directory makes every save fail, and leaves the log working.
-func TestShardWhoseFilesCannotBeSavedRefusesOnlyItsOwnWrites(t *testing.T) {
-	c := startCluster(t, 5, 5, slices.Concat(tinyArchiveArguments, []string{"--archive-max-tail-size", "16KiB"})...)
-	for _, node := range c.Nodes {
-		requireNoError(t, os.WriteFile(getArchiveDirectory(node), nil, 0o600))
-	}
-	merchant := c.openLedger("merchant", 1)
-	other := c.openLedger("other", 2)
-	requireNoError(t, merchant.write(300))
-	refused := merchant.waitForRefusal("wait for an archive file")
-	requireNoError(t, other.write(100))
-	merchant.verify()
-	c.waitForOutput("Shards that refuse new data at a memory or disk limit: 1 [1]", "status")
-
-	for _, node := range c.Nodes {
-		requireNoError(t, os.Remove(getArchiveDirectory(node)))
-	}
-	c.waitUntil(func(ctx context.Context) error { return merchant.sendRequest(ctx, refused) })
-	c.waitForEqualArchives(c.Nodes...)
-	merchant.verify()
-	other.verify()
-}

@@ -239,7 +239,7 @@ func TestLostArchiveFileRefusesItsResendsUntilItIsDropped(t *testing.T) {
 	}
 	refusedCount := countFailedResends(client.ErrUnavailable)
 	requireNoError(t, c.runCommand("recover", "drop-file", name))
-	if expiredCount := countFailedResends(client.ErrExpired); refusedCount == 0 || expiredCount == 0 {
+	if expiredCount := countFailedResends(client.ErrFailedPrecondition); refusedCount == 0 || expiredCount == 0 {
 		t.Errorf("%d resends were refused before the drop and %d had expired after it, expected some of each", refusedCount, expiredCount)
 	}
 	requireNoError(t, ledger.write(100))

@@ -73,6 +73,7 @@ func New(config Config, host Host, restored *Restored, now Time) *Engine {
 		Hedging:                e.options.Hedging,
 		LastRPCID:              random.Uint64() >> 1,
 	}
+	e.env.MaxTailBytes = e.options.MaxTailBytes
 	e.env.Files.Init(&e.env.Env, (*archiveHost)(e), e.options.Archive)
 	e.env.Lookups.Init(e.self, e.bootID, e.options.Archive.FilterBytes, (*lookupHost)(e))
 	healthConfig := health.DefaultConfig()

@@ -102,6 +102,9 @@ type Options struct {
 	MaxPendingRequests int
 	MaxPendingBytes    int
 	Archive            filesync.Options
+	// MaxTailBytes bounds the outcomes that a shard takes while its frozen tail waits for a file, and so the next file.
+	// It must exceed Archive.TailBytes.
+	MaxTailBytes int64
 }
 
 // DefaultOptions returns the production settings.
@@ -117,5 +120,6 @@ func DefaultOptions() Options {
 		MaxPendingRequests:     32 << 10,
 		MaxPendingBytes:        128 << 20,
 		Archive:                filesync.DefaultOptions(),
+		MaxTailBytes:           32 << 20,
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/daemon/storage/memfs"
 	"bunting.example/wqkv/internal/testsupport/scripted"
 )
 
@@ -37,8 +38,8 @@ func (c *cluster) submitPutInShard(id quorum.ShardID, index int, value string) *
 }
 
 // startClusterWithLargeShard returns three data shards, of which dataShard has 1 MiB and the others nothing.
-func startClusterWithLargeShard(t *testing.T, version protocol.Version) *cluster {
-	c := createCluster(t)
+func startClusterWithLargeShard(t *testing.T, version protocol.Version, configure ...func(*engine.Options)) *cluster {
+	c := createCluster(t, configure...)
 	c.clusterMap.ProtocolVersion = version
 	c.clusterMap.Shards = slices.Repeat([]placement.Shard{{Members: allNodes}}, 4)
 	c.sendMap(allNodes...)
@@ -102,5 +103,59 @@ func TestFramesBeforeVersion5HaveNoSecondFlags(t *testing.T) {
 		if sent.data[0]&0x40 != 0 {
 			t.Fatalf("a frame has the flags %#x, which protocol version 4 cannot decode", sent.data[0])
 		}
+	}
+}
+
+func TestShardWhoseTailCannotBecomeFileRefusesOnlyItsOwnNewData(t *testing.T) {
+	const maxTailBytes = 2 << 10
+	c := startClusterWithLargeShard(t, protocol.Version5, func(options *engine.Options) {
+		options.Archive.TailBytes = 256
+		options.MaxTailBytes = maxTailBytes
+	})
+	buildKeyedPut := func(id quorum.ShardID, index int) command.Command {
+		put := c.buildPutInShard(id, 0, "new")
+		put.RequestID = command.RequestID{}
+		put.IdempotencyKey = fmt.Append(nil, index)
+		return put
+	}
+	for _, id := range allNodes {
+		c.nodes[id].isJobStalled = true
+	}
+	var result command.Result
+	writeCount := 0
+	for ; result.Status != command.StatusExhausted && writeCount < maxTailBytes; writeCount++ {
+		result = c.WaitForResult(c.Submit(1, buildKeyedPut(dataShard, writeCount)))
+	}
+	if !strings.Contains(result.Message, "wait for an archive file") || c.getStatus(1).ResourceLimit != result.Message {
+		t.Fatalf("write %d got %v, %q, and the status says %q; expected a refusal for the tail in both",
+			writeCount, result.Status, result.Message, c.getStatus(1).ResourceLimit)
+	}
+	c.ExpectStatus(c.Submit(1, buildKeyedPut(dataShard, 0)), command.StatusOK)
+	c.ExpectStatus(c.SubmitToShard(1, smallShard, buildKeyedPut(smallShard, 0)), command.StatusOK)
+
+	for _, id := range allNodes {
+		c.nodes[id].isJobStalled = false
+	}
+	c.WaitUntil("the shard accepts new data", func() bool { return c.getStatus(1).ResourceLimit == "" })
+	c.ExpectStatus(c.Submit(1, buildKeyedPut(dataShard, writeCount)), command.StatusOK)
+}
+
+func TestGrowthOmitsReplicasThatRecover(t *testing.T) {
+	c := startCluster(t)
+	c.nodes[5].engine.SampleDiskUsage()
+	c.Put(1, largeValue)
+	c.Advance(settleDelay)
+	growthBytes := c.nodes[5].engine.SampleDiskUsage().GrowthBytes
+	if growthBytes < command.MaxValueBytes*9/10 || growthBytes > command.MaxValueBytes*11/10 {
+		t.Errorf("the growth is %d bytes after a write of %d", growthBytes, command.MaxValueBytes)
+	}
+	c.replaceDisk(5, memfs.New())
+	growthBytes = 0
+	c.WaitUntil("node 5 has its replica again", func() bool {
+		growthBytes += c.nodes[5].engine.SampleDiskUsage().GrowthBytes
+		return c.getStatus(5).Store.KeyCount > 0 && !c.getStatus(5).Recovering
+	})
+	if growthBytes += c.nodes[5].engine.SampleDiskUsage().GrowthBytes; growthBytes > command.MaxValueBytes/10 {
+		t.Errorf("the growth is %d bytes after a state copy, expected none", growthBytes)
 	}
 }

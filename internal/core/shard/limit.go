@@ -32,8 +32,10 @@ func (s *Shard) SetOversizedMembers(isOversized func(quorum.NodeID) bool) {
 
 // hasRoom reports whether the leader accepts new data. The system shard must accept the new nodes that end a shortage.
 func (s *Shard) hasRoom() bool {
-	return s.HasCapacity() && !s.isOversized || s.GetShard() == quorum.SystemShard
+	return s.HasCapacity() && !s.isOversized && !s.isTailFull() || s.GetShard() == quorum.SystemShard
 }
+
+func (s *Shard) isTailFull() bool { return s.machine.getOutcomes().GetTailBytes() > s.env.MaxTailBytes }
 
 // buildLimitRefusal returns the answer to a new write while hasRoom is false.
 func (s *Shard) buildLimitRefusal() command.Result {
@@ -47,6 +49,8 @@ func (s *Shard) describeLimit() string {
 		return ""
 	case !s.HasCapacity():
 		return s.env.Host.DescribeResourceLimit()
+	case s.isTailFull():
+		return fmt.Sprintf("over %d KiB of outcomes of shard %d wait for an archive file", s.env.MaxTailBytes>>10, s.GetShard())
 	}
 	return fmt.Sprintf("shard %d is much larger than the others, and its nodes keep their last memory or disk space for those", s.GetShard())
 }

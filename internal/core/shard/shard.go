@@ -49,6 +49,8 @@ type Env struct {
 	Host    Host
 	Files   filesync.Node
 	Lookups lookup.Node
+	// MaxTailBytes is that of engine.Options.
+	MaxTailBytes int64
 	// DataShardCount is 0 until the node has a map. Secret is for the shards that have none when this process leads them.
 	DataShardCount int
 	Secret         secret.Secret

@@ -23,7 +23,10 @@ const (
 	// The archive's shares of the memory limit. A builder takes about four times its file.
 	filterMemoryDivisor     = 4
 	tailBudgetMemoryDivisor = 16
+	maxTailMemoryDivisor    = 32
 	mergedFileMemoryDivisor = 64
+	// minTailHeadroomFactor lets a tail grow while the previous one becomes a file.
+	minTailHeadroomFactor = 4
 )
 
 type archiveHost struct {
@@ -38,12 +41,14 @@ type archiveHost struct {
 	errors, damageReports logLimiter
 }
 
-func fitArchiveOptions(options filesync.Options, memoryLimitBytes int64) filesync.Options {
+func fitArchiveOptions(options *engine.Options, memoryLimitBytes int64) {
+	options.MaxTailBytes = min(options.MaxTailBytes, memoryLimitBytes/maxTailMemoryDivisor)
+	files := &options.Archive
 	filterShareBytes := memoryLimitBytes / filterMemoryDivisor
-	options.FilterBytes = min(cmp.Or(options.FilterBytes, filterShareBytes), filterShareBytes)
-	options.TailBudgetBytes = min(options.TailBudgetBytes, memoryLimitBytes/tailBudgetMemoryDivisor)
-	options.MergedFileBytes = min(options.MergedFileBytes, int(memoryLimitBytes/mergedFileMemoryDivisor))
-	return options
+	files.FilterBytes = min(cmp.Or(files.FilterBytes, filterShareBytes), filterShareBytes)
+	files.TailBytes = min(files.TailBytes, options.MaxTailBytes/minTailHeadroomFactor)
+	files.TailBudgetBytes = min(files.TailBudgetBytes, memoryLimitBytes/tailBudgetMemoryDivisor)
+	files.MergedFileBytes = min(files.MergedFileBytes, int(memoryLimitBytes/mergedFileMemoryDivisor))
 }
 
 func (n *Node) openArchive() (err error) {

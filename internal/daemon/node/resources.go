@@ -60,7 +60,7 @@ func (c *Config) applyResourceDefaults() error {
 		c.MemoryLimitBytes = int64(limitBytes)
 	}
 	c.Engine.RetainedLogBudgetBytes = min(c.Engine.RetainedLogBudgetBytes, int(c.MemoryLimitBytes/retainedLogDivisor))
-	c.Engine.Archive = fitArchiveOptions(c.Engine.Archive, c.MemoryLimitBytes)
+	fitArchiveOptions(&c.Engine, c.MemoryLimitBytes)
 	return nil
 }
 

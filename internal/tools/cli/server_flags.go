@@ -18,7 +18,7 @@ const (
 	// The upper bounds leave a file that turns out larger than planned far below archive.MaxFileBytes.
 	minArchiveFileBytes = 16 << 10
 	maxArchiveFileBytes = 64 << 20
-	maxArchiveTailBytes = 16 << 20
+	maxArchiveTailBytes = 8 << 20
 )
 
 // tuningFlags are the server flags that `dev` also accepts and passes to its nodes.
@@ -76,7 +76,7 @@ func (f *tuningFlags) applyToConfig(config *server.Config) error {
 	case f.archiveFileBytes < minArchiveFileBytes || f.archiveFileBytes > maxArchiveFileBytes:
 		return newUsageError("--archive-file-size is %d bytes, expected 16KiB to 64MiB", f.archiveFileBytes)
 	case config.Engine.Archive.TailBytes > maxArchiveTailBytes:
-		return newUsageError("--archive-tail-size is %d bytes, expected at most 16MiB", config.Engine.Archive.TailBytes)
+		return newUsageError("--archive-tail-size is %d bytes, expected at most 8MiB", config.Engine.Archive.TailBytes)
 	case f.maxProcs < 0:
 		return newUsageError("--max-procs is %d, expected a positive number", f.maxProcs)
 	case config.MemoryLimitBytes > 0 && config.MemoryLimitBytes < humanize.MiByte:
