@@ -10,6 +10,7 @@ import (
 	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/engine"
+	"bunting.example/wqkv/internal/core/filesync"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/daemon/storage/memfs"
@@ -114,12 +115,11 @@ func TestShardWhoseTailCannotBecomeFileRefusesOnlyItsOwnNewData(t *testing.T) {
 	})
 	buildKeyedPut := func(id quorum.ShardID, index int) command.Command {
 		put := c.buildPutInShard(id, 0, "new")
-		put.RequestID = command.RequestID{}
-		put.IdempotencyKey = fmt.Append(nil, index)
+		put.SetIdempotencyKey(fmt.Sprint(index))
 		return put
 	}
 	for _, id := range allNodes {
-		c.nodes[id].isJobStalled = true
+		c.nodes[id].isJobStalled = func(*filesync.Job) bool { return true }
 	}
 	var result command.Result
 	writeCount := 0
@@ -134,7 +134,7 @@ func TestShardWhoseTailCannotBecomeFileRefusesOnlyItsOwnNewData(t *testing.T) {
 	c.ExpectStatus(c.SubmitToShard(1, smallShard, buildKeyedPut(smallShard, 0)), command.StatusOK)
 
 	for _, id := range allNodes {
-		c.nodes[id].isJobStalled = false
+		c.nodes[id].isJobStalled = nil
 	}
 	c.WaitUntil("the shard accepts new data", func() bool { return c.getStatus(1).ResourceLimit == "" })
 	c.ExpectStatus(c.Submit(1, buildKeyedPut(dataShard, writeCount)), command.StatusOK)

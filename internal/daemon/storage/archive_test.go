@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/iotest"
 
@@ -24,7 +25,7 @@ type archiveSample struct {
 	content    []byte
 }
 
-func buildArchiveSample(t *testing.T, recordCount int) archiveSample {
+func buildArchiveSample(t testing.TB, recordCount int) archiveSample {
 	var builder archive.Builder
 	builder.Reset(archive.Extent{Tails: archive.Range{First: 1, Last: 1}, Hashes: archive.AllHashes})
 	random := rand.New(rand.NewPCG(1, 0))
@@ -51,7 +52,7 @@ func (s archiveSample) verifyIn(files *storage.Archive) error {
 	return errors.Join(file.VerifyName(), file.VerifyRecords())
 }
 
-func openArchive(t *testing.T, options storage.Options) *storage.Archive {
+func openArchive(t testing.TB, options storage.Options) *storage.Archive {
 	t.Helper()
 	files, err := storage.OpenArchive(options)
 	if err != nil {
@@ -178,4 +179,27 @@ func TestArchiveScrubFindsDamagedAndRemovedFiles(t *testing.T) {
 	if lost, err := files.ListLostKeys(); err != nil || len(lost) > 0 {
 		t.Errorf("the lost files after the repair are %v, error %v", lost, err)
 	}
+}
+
+// BenchmarkArchiveLookup reports the CPU time of a lookup in a file on the disk, which opens the file.
+func BenchmarkArchiveLookup(b *testing.B) {
+	sample := buildArchiveSample(b, 300_000)
+	files := openArchive(b, storage.Options{Directory: b.TempDir()})
+	if err := sample.saveIn(files); err != nil {
+		b.Fatal(err)
+	}
+	readCPUTime := func() int64 {
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only on an invalid argument.
+		return usage.Utime.Nano() + usage.Stime.Nano()
+	}
+	startNs := readCPUTime()
+	for b.Loop() {
+		hash := rand.Uint64()
+		file := archive.File{Descriptor: &sample.descriptor, Data: files.GetData(sample.getKey())}
+		if err := file.VisitRecords(archive.Range{First: hash, Last: hash}, func(archive.Record) {}); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(readCPUTime()-startNs)/float64(b.N), "cpu-ns/op")
 }
