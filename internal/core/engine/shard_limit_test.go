@@ -115,7 +115,9 @@ func TestShardWhoseTailCannotBecomeFileRefusesOnlyItsOwnNewData(t *testing.T) {
 	})
 	buildKeyedPut := func(id quorum.ShardID, index int) command.Command {
 		put := c.buildPutInShard(id, 0, "new")
-		put.SetIdempotencyKey(fmt.Sprint(index))
+		if err := put.SetIdempotencyKey(fmt.Sprint(index)); err != nil {
+			t.Fatal(err)
+		}
 		return put
 	}
 	for _, id := range allNodes {
