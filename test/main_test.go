@@ -40,6 +40,10 @@ func TestMain(m *testing.M) {
 	if binaryPath, err = devcluster.BuildBinary(context.Background(), ".", directory); err != nil {
 		log.Panic(err)
 	}
+	// The tests write few outcomes, which must still reach archive files and merges. Earlier releases ignore the variable.
+	if err := os.Setenv("WQKV_ARCHIVE_TAIL_SIZE", "4KiB"); err != nil {
+		log.Panic(err)
+	}
 	m.Run()
 }
 

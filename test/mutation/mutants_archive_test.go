@@ -23,7 +23,8 @@ func init() {
 		testPackage: "core/archive", testName: "TestExpiryDropsNoRecordBeforeAnOlderOneOfItsHash",
 	}, mutant{
 		name: "archive_lists_unflushed_rename", file: "daemon/storage/archive.go",
-		original: "if err := a.directory.syncEntries(); err != nil {", replacement: "if err := error(nil); err != nil {",
+		original:    "cmp.Or(a.directory.syncEntries(), a.directory.fs.SyncDirectory(filepath.Dir(a.directory.path)))",
+		replacement: "error(nil)",
 		testPackage: "daemon/storage", testName: "TestListedArchiveFileSurvivesPowerLoss",
 	})
 }

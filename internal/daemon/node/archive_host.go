@@ -17,9 +17,6 @@ import (
 )
 
 const (
-	// maxArchiveReadJobs bounds the threads that wait for the disk on behalf of requests. The engine bounds the other jobs.
-	maxArchiveReadJobs = 32
-
 	// The archive's shares of the memory limit. A builder takes about four times its file.
 	filterMemoryDivisor     = 4
 	tailBudgetMemoryDivisor = 16
@@ -32,8 +29,8 @@ const (
 type archiveHost struct {
 	files *storage.Archive
 	// disk is files as the engine's jobs and the peers see it.
-	disk            archive.Disk
-	readJobs, sends *semaphore.Weighted
+	disk  archive.Disk
+	sends *semaphore.Weighted
 	// progressTimeout ends a fetch that receives nothing.
 	progressTimeout time.Duration
 	// listedBytes is the size of the files that the node's replicas should have. The event loop sets it.
@@ -54,7 +51,6 @@ func fitArchiveOptions(options *engine.Options, memoryLimitBytes int64) {
 func (n *Node) openArchive() (err error) {
 	n.archive.files, err = storage.OpenArchive(storage.Options{Directory: n.config.DataDirectory, FS: n.config.FS})
 	n.archive.disk = archiveDisk{Archive: n.archive.files, node: n}
-	n.archive.readJobs = semaphore.NewWeighted(maxArchiveReadJobs)
 	n.archive.sends = semaphore.NewWeighted(maxArchiveSends)
 	n.archive.progressTimeout = archiveProgressTimeout
 	return err
@@ -65,18 +61,13 @@ func (n *Node) GetArchiveData(shard quorum.ShardID, name archive.Name) io.Reader
 	return n.archive.disk.GetData(archive.Key{Shard: shard, Name: name})
 }
 
-// StartArchiveJob implements engine.Host.
+// StartArchiveJob implements engine.Host. The engine bounds the jobs of each kind, so none waits for another.
 func (l *eventLoop) StartArchiveJob(job *filesync.Job) {
 	n := l.node
-	run := func() {
+	n.startTask(func() {
 		job.Run(n.archive.disk)
 		n.inbox.pushCall(func(e *engine.Engine) { e.CompleteArchiveJob(job) })
-	}
-	if job.Kind == filesync.JobRead {
-		n.startLimitedTask(n.archive.readJobs, run)
-	} else {
-		n.startTask(run)
-	}
+	})
 }
 
 // archiveDisk adds the node's disk limit, its injected faults and its log to the files.

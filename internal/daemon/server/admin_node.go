@@ -64,6 +64,7 @@ func (s *server) GetNodeStatus(ctx context.Context, request *connect.Request[wqk
 		Counters:        convertCounters(status.Counters),
 	}
 	maps.Copy(response.Counters, status.ReasonCounters)
+	maps.Copy(response.Counters, convertLookupCounters(status.Lookups.Counters))
 	for _, shard := range status.Shards {
 		if shard.Recovering {
 			response.RecoveringCount++

@@ -7,6 +7,7 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/filesync"
+	"bunting.example/wqkv/internal/core/lookup"
 	"bunting.example/wqkv/internal/monitoring/clusterstatus"
 )
 
@@ -21,6 +22,13 @@ func convertArchiveStatus(status *filesync.Status) *wqkvv1.ArchiveStatus {
 	return &wqkvv1.ArchiveStatus{
 		FileCount: uint64(status.FileCount), FileBytes: uint64(status.FileBytes), TailBytes: uint64(status.TailBytes),
 		MissingCount: uint64(status.MissingCount), MissingBytes: uint64(status.MissingBytes),
+	}
+}
+
+func convertLookupCounters(counters lookup.Counters) map[string]uint64 {
+	return map[string]uint64{
+		"archive_checks": counters.Checks, "archive_searches": counters.Searches, "archive_reads": counters.DiskReads,
+		"archive_peer_checks": counters.PeerChecks, "archive_failed_checks": counters.FailedChecks, "archive_rechecks": counters.Rechecks,
 	}
 }
 

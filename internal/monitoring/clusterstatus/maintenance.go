@@ -32,6 +32,10 @@ func CheckMaintenance(status *wqkvv1.ClusterStatus, stopped []string) error {
 		}
 		reasons = append(reasons, fmt.Errorf("shards that cannot tolerate the loss of %s: %s", loss, FormatShardList(exposed)))
 	}
+	// A wiped node votes at once and fetches its files for hours, so wipes in a row could otherwise take every copy.
+	if len(status.ShardsLackingCopies) > 0 {
+		reasons = append(reasons, fmt.Errorf("shards with too few copies of an archive file: %s", FormatShardList(status.ShardsLackingCopies)))
+	}
 	var recovering, newerMap []string
 	for _, node := range status.Nodes {
 		if notes := describeRecovery(node); len(notes) > 0 && !slices.Contains(stopped, node.Name) {
@@ -53,10 +57,11 @@ func CheckMaintenance(status *wqkvv1.ClusterStatus, stopped []string) error {
 	return errors.Join(reasons...)
 }
 
-// AwaitsOnlyReplicas reports whether CheckMaintenance would succeed if every member on a working node were ready.
+// AwaitsOnlyReplicas reports whether CheckMaintenance would succeed if every member on a working node were ready, and had its files.
 // A sound replica is not ready for a round trip after each change of its table, and whenever it has doubted its leader.
 func AwaitsOnlyReplicas(status *wqkvv1.ClusterStatus, stopped []string) bool {
 	assumed := proto.CloneOf(status)
+	assumed.ShardsLackingCopies = nil
 	for _, shard := range assumed.Shards {
 		for _, member := range shard.Members {
 			shard.Ready = append(shard.Ready, member.Node)

@@ -26,6 +26,10 @@ func TestCheckMaintenance(t *testing.T) {
 		"the node to wipe recovers":                     {modify: func(reports reportList, _ *wqkvv1.ShardStatus) { reports[2].RecoveringCount = 1 }, stopped: []string{"n3"}},
 		"a wipe that the leader has not noticed":        {modify: func(reports reportList, _ *wqkvv1.ShardStatus) { reports[2].ReplicaCount = 0 }, expectedError: "n3 (2 replicas missing)"},
 		"the node that was asked has an old map":        {modify: func(reports reportList, _ *wqkvv1.ShardStatus) { reports[2].Info.MapVersion = 2 }, expectedError: "newer cluster map"},
+		"a member lacks archive files": {
+			modify:        func(_ reportList, shard *wqkvv1.ShardStatus) { shard.LacksArchiveCopies = true },
+			expectedError: "too few copies of an archive file: 1 [1]",
+		},
 		"a failed disk and a silent node": {
 			modify:        func(reports reportList, _ *wqkvv1.ShardStatus) { reports[2].DiskError, reports[3] = "EIO", nil },
 			expectedError: "2 [0 1]",

@@ -27,6 +27,17 @@ func (s *NodeState) collectArchive(e emitter) {
 	e.emitGauge("shards_lacking_copies", "Shards that this node leads with an archive file on fewer replicas than it should be.", lackingCount)
 	e.emitGauge("shards_refusing_data", "Shards that this node leads and that refuse new data at a memory or disk limit.", refusingCount)
 
+	lookups := &s.Status.Lookups
+	e.emitCounter("archive_checks_total", "Writes that this node has checked against the archive, as the leader.", lookups.Checks)
+	e.emitCounter("archive_searches_total", "Checks that the filters in memory did not settle.", lookups.Searches)
+	e.emitCounter("archive_reads_total", "Lookups in this node's archive files, also for peers.", lookups.DiskReads)
+	e.emitCounter("archive_peer_checks_total", "Requests to peers to read a file that was missing, damaged or late here.", lookups.PeerChecks)
+	e.emitCounter("archive_failed_checks_total", "Checks without a result, whose writes were refused.", lookups.FailedChecks)
+	e.emitCounter("archive_rechecks_total", "Writes that were checked again, because the archive gained a file before they applied.", lookups.Rechecks)
+	e.emitGauge("archive_pending_checks", "Checks that wait for a read.", float64(lookups.PendingChecks))
+	e.emitGauge("archive_filter_bytes", "Memory of the archive's filters.", float64(lookups.FilterBytes))
+	e.emitGauge("archive_all_filter_bytes", "Memory that the filters of all this node's archive files would take.", float64(lookups.AllFilterBytes))
+
 	e.emitGauge("disk_room_bytes", "Disk space that the node can use before it refuses new data.", float64(s.Forecast.RoomBytes))
 	e.emitGauge("disk_growth_bytes_per_day", "Growth of this node's replicas in the last day, or since its start.", s.Forecast.GrowthBytesPerDay)
 	e.emitGauge("disk_seconds_until_full", "Time in which that growth uses up that room; +Inf without growth.", s.Forecast.ComputeDaysUntilFull()*secondsPerDay)

@@ -75,8 +75,8 @@ func (f *tuningFlags) applyToConfig(config *server.Config) error {
 	switch {
 	case f.archiveFileBytes < minArchiveFileBytes || f.archiveFileBytes > maxArchiveFileBytes:
 		return newUsageError("--archive-file-size is %d bytes, expected 16KiB to 64MiB", f.archiveFileBytes)
-	case config.Engine.Archive.TailBytes > maxArchiveTailBytes:
-		return newUsageError("--archive-tail-size is %d bytes, expected at most 8MiB", config.Engine.Archive.TailBytes)
+	case config.Engine.Archive.TailBytes == 0 || config.Engine.Archive.TailBytes > maxArchiveTailBytes:
+		return newUsageError("--archive-tail-size is %d bytes, expected 1 byte to 8MiB", config.Engine.Archive.TailBytes)
 	case f.maxProcs < 0:
 		return newUsageError("--max-procs is %d, expected a positive number", f.maxProcs)
 	case config.MemoryLimitBytes > 0 && config.MemoryLimitBytes < humanize.MiByte:

@@ -24,9 +24,9 @@ func newStatusCommand() *cobra.Command {
 		Long: `Show nodes, their health, and the shards that need attention.
 
 --check is the gate for a restart or a wipe. It succeeds only if every shard serves, no node is
-still catching up, and every shard tolerates the loss of any one more node. With --without, it
-checks the loss of the named nodes instead, whether they are running or not. It waits up to
---timeout for replicas that lag on healthy nodes.`,
+still catching up or fetching archive files, and every shard tolerates the loss of any one more
+node. With --without, it checks the loss of the named nodes instead, whether they are running or
+not. It waits up to --timeout for replicas that lag on healthy nodes.`,
 		Example: `  wqkv status
   wqkv status --events
   wqkv status --shards --json
