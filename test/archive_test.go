@@ -42,10 +42,10 @@ type keyedLedger struct {
 }
 
 // openLedger returns a ledger with one account in each of shards.
-func (c *testCluster) openLedger(name string, shards ...uint32) *keyedLedger {
+func (c *testCluster) openLedger(shards ...uint32) *keyedLedger {
 	ledger := &keyedLedger{cluster: c, client: c.openClient(), outcomes: map[client.AddRequest]client.WriteResult{}}
 	for _, shard := range shards {
-		ledger.accounts = append(ledger.accounts, c.findKey(name+"/", shard))
+		ledger.accounts = append(ledger.accounts, c.findKey("account/", shard))
 	}
 	return ledger
 }
@@ -160,7 +160,7 @@ func (c *testCluster) waitForEqualArchives(nodes ...devcluster.Node) (files harn
 func TestArchivedOutcomesSurviveKillsAndReplacement(t *testing.T) {
 	c := startCluster(t, 5, 5, tinyArchiveArguments...)
 	ctx := t.Context()
-	ledger := c.openLedger("account", 1, 2)
+	ledger := c.openLedger(1, 2)
 	replacement := c.startSpareNode()
 	restartNodes := func(nodes ...devcluster.Node) error {
 		return errors.Join(c.KillNodes(nodes...), c.RestartNodes(ctx, nodes...), c.WaitForRecovery(ctx))
@@ -184,7 +184,7 @@ func TestArchivedOutcomesSurviveKillsAndReplacement(t *testing.T) {
 
 func TestOneGoodCopyRepairsArchiveFiles(t *testing.T) {
 	c := startCluster(t, 5, 5, tinyArchiveArguments...)
-	ledger := c.openLedger("account", 1)
+	ledger := c.openLedger(1)
 	requireNoError(t, ledger.write(300))
 	c.waitForEqualArchives(c.Nodes...)
 	// No request reads these copies, so only the nodes' own checks can find the damage.
@@ -201,7 +201,7 @@ func TestOneGoodCopyRepairsArchiveFiles(t *testing.T) {
 
 func TestLostArchiveFileRefusesItsResendsUntilItIsDropped(t *testing.T) {
 	c := startCluster(t, 5, 5, tinyArchiveArguments...)
-	ledger := c.openLedger("account", 1)
+	ledger := c.openLedger(1)
 	ledger.isDated = true
 	requireNoError(t, ledger.write(100))
 	lostName := slices.Min(slices.Collect(maps.Keys(c.waitForEqualArchives(c.Nodes...))))
@@ -236,7 +236,7 @@ func TestLostArchiveFileRefusesItsResendsUntilItIsDropped(t *testing.T) {
 		return count
 	}
 	refusedCount := countFailedResends(client.ErrUnavailable)
-	requireNoError(t, c.runCommand("recover", "drop-file", name))
+	requireNoError(t, c.runCommand("recover", "drop-file", name, "--confirm"))
 	if expiredCount := countFailedResends(client.ErrFailedPrecondition); refusedCount == 0 || expiredCount == 0 {
 		t.Errorf("%d resends were refused before the drop and %d had expired after it, expected some of each", refusedCount, expiredCount)
 	}
