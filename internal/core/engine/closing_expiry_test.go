@@ -26,9 +26,10 @@ func (c *paymentCluster) repeatCaptureAcrossExpiry(hold command.Command) {
 	c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK)
 	c.submitByKey(1, capture)
 	c.completeNextCredit()
-	c.Advance(idempotencyRetention * 99 / 100)
+	lifetime, precision := c.getKeyLifetime()
+	c.Advance(lifetime - precision)
 	var repeats []*scripted.Request
-	for endAt := c.Now + idempotencyRetention/15; c.Now < endAt; c.Advance(stepInterval) {
+	for endAt := c.Now + precision; c.Now < endAt; c.Advance(stepInterval) {
 		repeats = append(repeats, c.submitByKey(1, capture))
 	}
 	c.ExpectStatus(repeats[0], command.StatusOK)
@@ -54,7 +55,7 @@ func TestClosingByRequestIDDoesNotDenyCaptureAtItsExpiry(t *testing.T) {
 func TestClosingDoesNotDenyCaptureDuringSweep(t *testing.T) {
 	t.Parallel()
 	const batchCount, batchSize = 100, 400
-	c := startPaymentCluster(t)
+	c := startPaymentClusterAt(t, protocol.Version4) // the archive has no sweep
 	// These records make the sweep take several Advances.
 	for batch := range batchCount {
 		var last *scripted.Request
@@ -73,7 +74,7 @@ func TestClosingDoesNotDenyCaptureAcrossClockJump(t *testing.T) {
 	t.Parallel()
 	for jumpDelay := time.Duration(0); jumpDelay < time.Second; jumpDelay += 100 * time.Millisecond {
 		t.Run(jumpDelay.String(), func(t *testing.T) {
-			c := startPaymentCluster(t)
+			c := startPaymentClusterAt(t, protocol.Version4) // from version 5, Apply alone decides what is forgotten
 			hold := c.buildHold("paid", time.Hour)
 			c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK)
 			c.submitByKey(1, deriveClosing(command.Capture, hold))

@@ -23,14 +23,6 @@ func (c *paymentCluster) rebootBesideDeadNodes(clockError time.Duration) quorum.
 	return c.WaitForLeader(allNodes...)
 }
 
-func (c *paymentCluster) expectKeyCount(id quorum.NodeID, expected int64) {
-	c.T.Helper()
-	count := c.getStatus(id).Store.Payments.IdempotencyCount
-	if count != expected {
-		c.T.Fatalf("node %d has %d idempotency keys, expected %d", id, count, expected)
-	}
-}
-
 func TestResendAfterRetentionIsRefusedByEveryLeader(t *testing.T) {
 	t.Parallel()
 	c := startPaymentCluster(t)
@@ -47,29 +39,35 @@ func TestResendAfterRetentionIsRefusedByEveryLeader(t *testing.T) {
 	}
 }
 
-func TestDatedKeysExpireAfterRebootBesideDeadNodes(t *testing.T) {
+func TestDatedKeysLeaveMemoryAndAreSettledAfterRebootBesideDeadNodes(t *testing.T) {
 	t.Parallel()
 	for _, clockError := range []time.Duration{0, clockJump} {
-		c := startPaymentCluster(t)
+		c := startPaymentCluster(t, freezeEachRecord)
 		leader := c.rebootBesideDeadNodes(clockError)
 		increment := c.buildDatedIncrement("applied")
-		c.ExpectStatus(c.submitByKey(leader, increment), command.StatusOK)
+		first := c.ExpectStatus(c.submitByKey(leader, increment), command.StatusOK)
 		c.Advance(3 * idempotencyRetention)
-		c.expectKeyCount(leader, 0)
-		c.ExpectStatus(c.submitByKey(leader, increment), command.StatusExpired)
+		if status := c.getStatus(leader).Archive; status.TailBytes != 0 || status.FileCount != 1 {
+			t.Errorf("the archive is %+v, expected the record in a file", status)
+		}
+		if repeat := c.ExpectStatus(c.submitByKey(leader, increment), command.StatusOK); repeat.Version != first.Version {
+			t.Errorf("the resend has version %d, expected %d", repeat.Version, first.Version)
+		}
 		c.expectReason(c.submitByKey(leader, c.buildResolve("lost", c.getUnixMs())), command.StatusRejected, command.ReasonCanceled)
 	}
 }
 
-func TestUndatedKeysExpireAfterRebootBesideDeadNodesAndAreNotCanceled(t *testing.T) {
+func TestUndatedKeysAreKeptAfterRebootBesideDeadNodes(t *testing.T) {
 	t.Parallel()
-	for version, expectedCount := range map[protocol.Version]int64{protocol.Version4: 1, protocol.Version5: 0} {
+	for version := protocol.Oldest; version <= protocol.Latest; version++ {
 		c := startPaymentClusterAt(t, version)
 		leader := c.rebootBesideDeadNodes(-2 * time.Minute)
 		resolve := c.buildResolve("applied", c.getUnixMs())
 		c.ExpectStatus(c.submitByKey(leader, c.buildKeyedIncrement("applied")), command.StatusOK)
 		c.Advance(3 * idempotencyRetention)
-		c.expectKeyCount(leader, expectedCount)
+		if count := c.getStatus(leader).Store.Payments.IdempotencyCount; count != 1 {
+			t.Errorf("at version %d, the leader has %d idempotency keys, expected 1", version, count)
+		}
 		result := c.WaitForResult(c.submitByKey(leader, resolve))
 		if result.Reason == command.ReasonCanceled {
 			t.Errorf("at version %d, Resolve canceled an applied write", version)

@@ -41,7 +41,8 @@ func TestRerunOfHoldWithDelayedCaptureDebitsOnce(t *testing.T) {
 		c.ExpectStatus(c.submitByKey(1, capture), command.StatusOK)
 		c.expectBalances(3, "70", "130")
 
-		c.Advance(idempotencyRetention / 2)
+		lifetime, _ := c.getKeyLifetime()
+		c.Advance(lifetime - idempotencyRetention*3/4)
 		c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK)
 		c.expectBalances(3, "40", "130")
 	})

@@ -124,7 +124,7 @@ func TestFastMinorityMakesNoClosedHoldLookMissing(t *testing.T) {
 			c.Advance(3 * idempotencyRetention)
 			c.ExpectStatus(c.submitByKey(c.WaitForLeader(allNodes...), deriveClosing(command.Void, hold)), command.StatusOK)
 			c.restartAfterSkip(lead)
-			c.Advance(idempotencyRetention)
+			c.Advance(3 * idempotencyRetention) // the seals from before the outage do not count
 			c.ExpectStatus(c.submitByKey(c.WaitForLeader(allNodes...), deriveClosing(command.Void, hold)), command.StatusExpired)
 		})
 	}

@@ -32,7 +32,7 @@ func startPaymentCluster(t *testing.T, configure ...func(*engine.Options)) *paym
 }
 
 func startPaymentClusterAt(t *testing.T, version protocol.Version, configure ...func(*engine.Options)) *paymentCluster {
-	c := &paymentCluster{cluster: createCluster(t, configure...)}
+	c := &paymentCluster{cluster: createCluster(t, append([]func(*engine.Options){enableArchive}, configure...)...)}
 	c.clusterMap.ProtocolVersion = version
 	c.clusterMap.Shards = append(c.clusterMap.Shards, placement.Shard{Members: []quorum.NodeID{2, 3, 4, 5, 1}})
 	c.clusterMap.IdempotencyRetention = idempotencyRetention
@@ -46,6 +46,18 @@ func startPaymentClusterAt(t *testing.T, version protocol.Version, configure ...
 	}
 	c.Advance(settleDelay)
 	return c
+}
+
+// enableArchive lets a finite retention expire, which it does in files.
+func enableArchive(options *engine.Options) { options.Archive.TailBytes = 1 << 20 }
+
+// getKeyLifetime returns the time after which a record has expired, and by how much it may expire earlier.
+func (c *paymentCluster) getKeyLifetime() (lifetime, precision time.Duration) {
+	if c.clusterMap.ProtocolVersion < protocol.Version5 {
+		return idempotencyRetention * 21 / 20, idempotencyRetention * 3 / 50
+	}
+	// The archive adds a quarter for the callers' clocks, and up to three ticks of a 32nd.
+	return idempotencyRetention * 43 / 32, idempotencyRetention / 8
 }
 
 func (c *paymentCluster) findKey(prefix string, shard quorum.ShardID) []byte {
@@ -290,7 +302,7 @@ func TestIdempotencyKeySurvivesClockJumpAndRestart(t *testing.T) {
 	if repeat := c.ExpectStatus(c.submitByKey(leader, add), command.StatusOK); repeat.Version != first.Version {
 		t.Fatalf("the repeat created version %d, expected the first outcome %d", repeat.Version, first.Version)
 	}
-	c.Advance(idempotencyRetention / 2)
+	c.Advance(idempotencyRetention)
 	c.expectReason(c.submitByKey(leader, c.buildPayment(command.Resolve, "a")), command.StatusNotFound, command.ReasonExpired)
 	lastIndex := c.getStatus(leader).AppliedIndex
 	if c.Advance(2 * idempotencyRetention); c.getStatus(leader).AppliedIndex != lastIndex {
