@@ -3,6 +3,8 @@
 **Problem.** A resend after `idempotency_retention` paid twice, since a forgotten key equals a new one. `Resolve` trusted a `first_sent_at` that no record had seen. And as the horizon of forgotten keys came from the nodes' clocks,
 keys [could not expire without an agreed time](k88-expiry-with-dead-peers.md). Request IDs have none of these faults, because they carry their time.
 
+**Superseded in part.** The horizon and its rule remain. Generations, deferral and the expiry without an agreed time were replaced by [the seals of the archive](archive-state.md#expiry).
+
 **Design.** A keyed write may carry `first_sent_at`. Each generation of the idempotency table keeps the latest timestamp among its records, and the horizon rises above that when the generation goes.
 A write without a record is refused below the horizon, and the same comparison decides `canceled` against `expired`. The rule reads no clock. It needs one number per generation and none per record, so it also fits outcomes in files.
 A dated write costs 8 bytes more in the log: 2 for the long header and 6 for the time. Nothing was timed.

@@ -117,4 +117,9 @@ func init() {
 		added.testPackage = "core/outcome"
 		mutants = append(mutants, added)
 	}
+	mutants = append(mutants, mutant{
+		name: "caller_supplies_check", file: "core/command/validate.go",
+		original: "c.Flags&FlagChecked != 0", replacement: "false",
+		testPackage: "core/command", testName: "TestCallerCannotSupplyCheck",
+	})
 }

@@ -55,6 +55,7 @@ func TestResolveCancelsNoAppliedWriteAfterClockCorrection(t *testing.T) {
 	if result := c.WaitForResult(c.submitByKey(1, resolve)); result.Reason == command.ReasonCanceled {
 		t.Fatal("Resolve answered canceled for a write that was applied")
 	}
+	c.Advance(c.clusterMap.RequestRetention - idempotencyRetention*5/4) // the retention starts once the correction counts
 	c.waitForIdempotencyExpiry()
 	c.expectReason(c.submitByKey(1, resolve), command.StatusNotFound, command.ReasonExpired)
 }
