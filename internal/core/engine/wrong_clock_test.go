@@ -30,6 +30,8 @@ func TestCorrectionOfFastClocksPreventsLateCaptureAfterPowerLoss(t *testing.T) {
 			c.Advance(settleDelay)
 			c.expectRefusedCapture(leader, "late")
 			c.expectCapture(leader, "timely")
+			// The open hold and the retention keep the leader logging, so the replicas are compared once both have ended.
+			c.Advance(2 * idempotencyRetention)
 			c.expectEqualReplicas()
 		})
 	}
