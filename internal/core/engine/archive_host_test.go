@@ -4,7 +4,9 @@ import (
 	"errors"
 	"io"
 
+	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/filesync"
+	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/daemon/storage"
 )
 
@@ -16,6 +18,35 @@ type archiveState struct {
 	// A job or a fetch runs in the next step in which these are nil or false for it. diskStalled stalls them too.
 	isJobStalled   func(job *filesync.Job) bool
 	isFetchStalled func(fetch *filesync.Fetch) bool
+	// isArchiveFull fails each save, and leaves room for the log.
+	isArchiveFull bool
+	// savedBytes and deletedCount are since the process started.
+	savedBytes   int64
+	deletedCount int
+}
+
+// observedDisk adds the faults and the counters of archiveState to a node's archive.
+type observedDisk struct {
+	*storage.Archive
+	state *archiveState
+}
+
+func (n *node) getArchiveDisk() archive.Disk { return observedDisk{n.getArchive(), &n.archiveState} }
+
+func (d observedDisk) SaveFile(shard quorum.ShardID, descriptor *archive.Descriptor, source io.Reader) error {
+	if d.state.isArchiveFull {
+		return storage.ErrDiskFull
+	}
+	err := d.Archive.SaveFile(shard, descriptor, source)
+	if err == nil {
+		d.state.savedBytes += descriptor.GetFileBytes()
+	}
+	return err
+}
+
+func (d observedDisk) DeleteFile(key archive.Key) error {
+	d.state.deletedCount++
+	return d.Archive.DeleteFile(key)
 }
 
 // getArchive opens the archive at its first use.
@@ -44,7 +75,7 @@ func (n *node) runArchiveTasks() {
 			n.jobs = append(n.jobs, job)
 			continue
 		}
-		job.Run(n.getArchive())
+		job.Run(n.getArchiveDisk())
 		n.engine.CompleteArchiveJob(job)
 	}
 	for _, fetch := range fetches {
@@ -63,5 +94,5 @@ func (n *node) runFetch(fetch *filesync.Fetch) error {
 	}
 	offset, sizeBytes := fetch.GetRange()
 	data := c.nodes[fetch.From].getArchive().GetData(fetch.GetKey())
-	return fetch.Receive(n.getArchive(), io.NewSectionReader(data, offset, sizeBytes))
+	return fetch.Receive(n.getArchiveDisk(), io.NewSectionReader(data, offset, sizeBytes))
 }

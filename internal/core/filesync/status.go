@@ -49,7 +49,7 @@ func (s *Shard) GetStatus() Status {
 // GetListedBytes returns Status.FileBytes in constant time.
 func (s *Shard) GetListedBytes() int64 { return s.inventory.listedBytes }
 
-// ListIntactFiles returns the listed files that the node believes it has, for a scrub.
+// ListIntactFiles returns the listed files that the node believes it has.
 func (s *Shard) ListIntactFiles() (files []*archive.Descriptor) {
 	for listed := range s.state.Catalog.ListFiles(archive.AllHashes) {
 		if s.HasFile(listed.Name) {
