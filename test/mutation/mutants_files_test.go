@@ -46,11 +46,12 @@ func init() {
 		},
 		{
 			name: "pinned_file_is_deleted", file: "filesync/deletion.go", testName: "TestBackupPinsSupersededFilesUntilItsLeaseEnds",
-			original: " && !s.isPinned(unlisted)",
+			original: "case s.isPinned(unlisted):", replacement: "case false:",
 		},
 		{
-			name: "merge_skips_an_unreadable_input", file: "archive/builder.go", testName: "TestMergeNeverOmitsAnUnreadableInput",
-			original: "b.AddRecord); err != nil {", replacement: "b.AddRecord); err != nil && false {",
+			name: "merge_skips_an_unreadable_input", file: "filesync/build.go", testName: "TestMergeNeverOmitsAnUnreadableInput",
+			original:    "return expected, builder.LoadMerge(merge, getData)",
+			replacement: "_, _ = expected, builder.LoadMerge(merge, getData); return builder.Summarize(), nil",
 		},
 		{
 			name: "member_leaves_once_the_joiner_votes", file: "planner/membership.go", testName: "TestMemberLeavesOnlyOnceAWriteQuorumOfTheRestHasTheFiles",

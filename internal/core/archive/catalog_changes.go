@@ -1,6 +1,6 @@
 package archive
 
-import "slices"
+import "sort"
 
 // IsSame reports, in constant time, that other is a copy of c with the same files. It is false for an equal catalog
 // that was decoded or built separately.
@@ -46,9 +46,9 @@ func visitExtraFiles(runs, others []run, visit func(*Descriptor)) {
 
 // findRunFiles returns the files of the run, or the source of a merge, that has exactly tails.
 func findRunFiles(runs []run, tails Range) []*Descriptor {
-	index := slices.IndexFunc(runs, func(candidate run) bool { return candidate.tails.Contains(tails.First) })
+	index := sort.Search(len(runs), func(index int) bool { return runs[index].tails.Last >= tails.First })
 	switch {
-	case index < 0:
+	case index == len(runs):
 		return nil
 	case runs[index].tails == tails:
 		return runs[index].files

@@ -142,6 +142,29 @@ func TestReplicaWithLostStateVotesBeforeItHasTheFiles(t *testing.T) {
 	}
 }
 
+func TestMemberFetchesTheFilesOfAStateCopy(t *testing.T) {
+	c := startClusterWithFiles(t, 1, func(options *engine.Options) { options.RetainedLogBytes = 1 << 10 })
+	c.stallFileCopies(5)
+	c.addFiles(1, 2)
+	c.Advance(settleDelay)
+	c.Partition(5)
+	c.resumeFileCopies(5)
+	c.Advance(3 * time.Second)
+	c.putOtherKey(1, largeValue)
+	c.Advance(settleDelay)
+	if len(c.getStatus(5).Archive.UnavailableFiles) > 0 {
+		t.Fatalf("the isolated node has the status %+v, expected no verdict on any file", c.getStatus(5).Archive)
+	}
+	c.nodes[5].defersStateLoads = true
+	c.nodes[5].isArchiveFull = true
+	c.Heal()
+	c.WaitUntil("node 5 has installed a state copy", func() bool { return c.nodes[5].finishStateLoad != nil })
+	c.Advance(settleDelay)
+	c.nodes[5].isArchiveFull = false
+	c.nodes[5].finishStateLoad(true)
+	c.waitForExactFiles(1, 5)
+}
+
 func TestReturningMemberDeletesWhatWasMergedMeanwhile(t *testing.T) {
 	c := startClusterWithFiles(t, 3, mergeFourFiles, enableFrequentCheckpoints)
 	c.crash(5)

@@ -23,23 +23,21 @@ type loader func(builder *archive.Builder, disk archive.Disk) (archive.Summary, 
 func (s *Shard) startBuilds() {
 	for lane := range s.assignments {
 		current := &s.assignments[lane]
-		if s.offer.tasks[lane].builder != s.getSelf() || current.isBuildStarted {
+		if s.offer.tasks[lane].builder != s.getSelf() || current.isBuildStarted || isKnown(&s.offer.tasks[lane].file) {
 			continue
 		}
-		if s.state.AppliedIndex < s.offer.index && !s.canBuild(lane) || s.node.building[lane] >= maxBuilds[lane] {
+		load := s.prepareLoader(lane)
+		if load == nil && s.state.AppliedIndex < s.offer.index || s.node.building[lane] >= maxBuilds[lane] {
 			s.hasWork = true
 			continue
 		}
 		current.isBuildStarted = true
-		load := s.prepareLoader(lane)
 		current.hasBuildFailed = load == nil
 		if load != nil {
 			s.startBuild(lane, load)
 		}
 	}
 }
-
-func (s *Shard) canBuild(lane int) bool { return s.prepareLoader(lane) != nil }
 
 // prepareLoader returns nil unless the applied state has the task's records, and the disk has its inputs.
 func (s *Shard) prepareLoader(lane int) loader {

@@ -21,7 +21,9 @@ type coordinator struct {
 	hasNews bool
 	// members is parallel to the replica's members after syncMembers.
 	members []memberState
-	lanes   [laneCount]lane
+	// membersIndex was committed when they last changed. No later AddFile has counted a former member.
+	membersIndex uint64
+	lanes        [laneCount]lane
 	// lastTaskID also rotates the builders.
 	lastTaskID uint64
 	// freezeIndex is that of the unapplied Freeze, or 0. awaitedIndex is the lowest of it and the lanes' AddFiles, or noIndex.
@@ -95,6 +97,8 @@ func (c *coordinator) syncMembers() {
 		}
 	}
 	c.members = members
+	c.membersIndex = c.shard.replica.GetLog().GetCommitIndex()
+	c.hasNews = true
 }
 
 func (c *coordinator) findMember(node quorum.NodeID) *memberState {

@@ -103,6 +103,8 @@ func (s *Shard) fetchFile(missing *file, builder quorum.NodeID) bool {
 	}
 	source, isAnyLeft := s.chooseSource(missing, builder)
 	switch {
+	case !isAnyLeft && len(missing.lackingNodes) == 0 && len(s.replica.ListMembers()) > 1:
+		return false // no node has answered, which says nothing about the file
 	case !isAnyLeft:
 		s.endRound(missing)
 		return true
@@ -176,13 +178,11 @@ func (s *Shard) pauseFetches() {
 func (s *Shard) startFetch(missing *file, source quorum.NodeID, isOld bool) {
 	limiter := &s.node.fetches
 	limiter.sources = append(limiter.sources, source)
-	if isOld {
-		limiter.oldCount++
-	}
 	missing.isBusy = true
 	s.fetchCount++
-	copyTime := time.Duration(float64(missing.descriptor.GetFileBytes()) / float64(s.node.options.CopyBytesPerSecond) * float64(time.Second))
 	if isOld {
+		limiter.oldCount++
+		copyTime := time.Duration(missing.descriptor.GetFileBytes()) * time.Second / time.Duration(s.node.options.CopyBytesPerSecond)
 		limiter.oldFetchAt = max(limiter.oldFetchAt, s.getNow()-copyBurst) + copyTime
 	}
 	s.node.host.FetchArchiveFile(&Fetch{From: source, Shard: s.replica.GetShard(), File: missing.descriptor, Finish: func(err error) {
@@ -202,6 +202,9 @@ func (s *Shard) noteFetchResult(missing *file, source quorum.NodeID, err error) 
 	switch {
 	case err == nil:
 		s.pause = 0
+		if missing.isUnavailable {
+			s.inventory.retryUnavailable()
+		}
 	case !isDamage:
 		s.failedSources = append(s.failedSources, source)
 	default:

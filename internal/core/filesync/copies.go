@@ -106,6 +106,10 @@ func (c *coordinator) isShortOfCopies() bool {
 	return !c.isWriteQuorum(c.hasAvailableFiles)
 }
 
+func (c *coordinator) hasAllFiles(member *memberState) bool {
+	return member.report.coverage == coversAll && member.report.completeIndex >= c.membersIndex
+}
+
 func (c *coordinator) hasAvailableFiles(member *memberState) bool {
 	return member.report.coverage >= coversAvailable && !c.shard.getHealth(member.node).Down
 }

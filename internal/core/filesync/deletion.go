@@ -21,6 +21,16 @@ func (s *Shard) isPinned(candidate *file) bool {
 		slices.ContainsFunc(s.state.PinnedCatalogs, func(pinned archive.Catalog) bool { return pinned.HasFile(candidate.descriptor) })
 }
 
+func (s *Shard) observePins(catalogs []archive.Catalog) {
+	if slices.EqualFunc(catalogs, s.state.PinnedCatalogs, func(left, right archive.Catalog) bool { return left.IsSame(&right) }) {
+		return
+	}
+	for pinned := range s.inventory.iterate(pinnedQueue) {
+		pinned.isPinned = false
+		s.inventory.requeue(pinned)
+	}
+}
+
 // deleteFiles deletes superseded files and orphans: those of abandoned tasks, and those that were superseded while
 // the node was away. The disk does not tell an orphan from a file whose AddFile this replica has yet to apply.
 // An offer does: once its index is applied, no entry can rely on a copy that neither it nor the catalog names.
@@ -31,29 +41,31 @@ func (s *Shard) deleteFiles() {
 	// A recovering replica may have forgotten a later term, so its offer may be that of a deposed leader.
 	hasCurrentOffer := s.offer.sequence > 0 && !s.replica.IsRecovering()
 	isBlocked := s.node.isDeleting || s.getNow() < s.node.deleteAt
-	var doomed []*file
+	var obsolete []*file
 	for unlisted := range s.inventory.iterate(unlistedQueue) {
 		if unlisted.deletableIndex == 0 && hasCurrentOffer {
 			unlisted.deletableIndex = s.offer.index
 		}
 		isObsolete := s.isReleased || unlisted.deletableIndex != 0 && unlisted.deletableIndex <= s.state.AppliedIndex
-		if isObsolete && !isBlocked && !unlisted.isBusy && !s.isPinned(unlisted) {
-			doomed = append(doomed, unlisted)
-		}
-		if len(doomed) == maxDeletedFiles {
-			break
+		switch {
+		case !isObsolete || isBlocked || unlisted.isBusy || len(obsolete) == maxDeletedFiles:
+		case s.isPinned(unlisted):
+			unlisted.isPinned = true
+			s.inventory.requeue(unlisted)
+		default:
+			obsolete = append(obsolete, unlisted)
 		}
 	}
 	s.hasWork = s.hasWork || s.node.isDeleting
-	if len(doomed) > 0 {
-		s.startDeletion(doomed)
+	if len(obsolete) > 0 {
+		s.startDeletion(obsolete)
 	}
 }
 
-func (s *Shard) startDeletion(doomed []*file) {
+func (s *Shard) startDeletion(obsolete []*file) {
 	s.node.isDeleting = true
-	keys := make([]archive.Key, len(doomed))
-	for index, deleted := range doomed {
+	keys := make([]archive.Key, len(obsolete))
+	for index, deleted := range obsolete {
 		keys[index] = s.getKey(deleted.name)
 		deleted.isBusy = true
 		s.inventory.setPresence(deleted, absent)
@@ -66,7 +78,7 @@ func (s *Shard) startDeletion(doomed []*file) {
 	}
 	s.startJob(JobDelete, run, func() {
 		s.node.isDeleting = false
-		for index, deleted := range doomed {
+		for index, deleted := range obsolete {
 			deleted.isBusy = false
 			if errs[index] != nil {
 				deleted.presence = damaged

@@ -32,6 +32,8 @@ const (
 	unavailableQueue
 	// unlistedQueue has the files on the disk that neither the catalog nor a task names.
 	unlistedQueue
+	// pinnedQueue has those of them that a backup needs. They return when the pins change.
+	pinnedQueue
 	queueCount
 )
 
@@ -56,6 +58,7 @@ type file struct {
 
 	// deletableIndex is the applied index from which the file may be deleted unless it is listed, or 0 if none is known.
 	deletableIndex uint64
+	isPinned       bool
 
 	queue   queueID
 	element *list.Element
@@ -97,9 +100,8 @@ func (v *inventory) listFile(descriptor *archive.Descriptor, isNew bool, now tim
 	if isNew {
 		added.addedAt = now
 	}
-	added.isUnavailable = false
-	added.lackingNodes = nil
-	added.retryAt = 0
+	added.isPinned = false
+	added.resetRounds()
 	v.listedCount++
 	v.listedBytes += descriptor.GetFileBytes()
 	v.requeue(added)
@@ -119,11 +121,23 @@ func (v *inventory) unlistFile(descriptor *archive.Descriptor, isSuperseded bool
 func (v *inventory) setPresence(changed *file, value presence) {
 	changed.presence = value
 	if value == intact {
-		changed.isUnavailable = false
-		changed.lackingNodes = nil
-		changed.retryAt = 0
+		changed.resetRounds()
 	}
 	v.requeue(changed)
+}
+
+// retryUnavailable follows the return of a source, which may have the other unavailable files too.
+func (v *inventory) retryUnavailable() {
+	for missing := range v.iterate(unavailableQueue) {
+		missing.resetRounds()
+		v.requeue(missing)
+	}
+}
+
+func (f *file) resetRounds() {
+	f.isUnavailable = false
+	f.lackingNodes = nil
+	f.retryAt = 0
 }
 
 // requeue follows each change of a file. It forgets a file that nothing refers to.
@@ -153,8 +167,11 @@ func (v *inventory) requeue(changed *file) {
 func (q queueID) hasMissingFiles() bool { return newQueue <= q && q <= unavailableQueue }
 
 func (f *file) chooseQueue() queueID {
+	isUnlisted := !f.isListed && f.presence != absent && f.taskCount == 0
 	switch {
-	case !f.isListed && f.presence != absent && f.taskCount == 0:
+	case isUnlisted && f.isPinned:
+		return pinnedQueue
+	case isUnlisted:
 		return unlistedQueue
 	case !f.isListed || f.presence == intact:
 		return noQueue

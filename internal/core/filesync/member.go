@@ -49,20 +49,21 @@ func (s *Shard) receiveOffer(from quorum.NodeID, message *replica.Message) {
 	if received.sequence < s.offer.sequence {
 		return
 	}
-	if received.sequence == s.offer.sequence && message.RPCID != s.reportSequence {
-		s.reportAt = 0
-	}
 	s.echoedSequence = message.RPCID
 	s.adoptOffer(received)
 }
 
 // followTerm forgets the offer and the report of an earlier term or state.
 func (s *Shard) followTerm() {
-	if s.term != s.replica.GetTerm() || !s.hasState() {
+	switch {
+	case s.term != s.replica.GetTerm():
 		s.term = s.replica.GetTerm()
 		s.adoptOffer(offer{})
 		s.report = report{}
 		s.echoedSequence = s.reportSequence
+	case !s.hasState():
+		// The next report then differs from the last, and so makes the leader repeat its offer.
+		s.adoptOffer(offer{})
 	}
 }
 
@@ -72,6 +73,7 @@ func (s *Shard) adoptOffer(next offer) {
 		if nextTask.id != s.offer.tasks[lane].id {
 			s.assignFile(lane, nil)
 			s.assignments[lane] = assignment{}
+			s.pauseEndAt = 0 // the failures may have concerned another file
 		}
 		if isKnown(&nextTask.file) {
 			s.assignFile(lane, new(nextTask.file))
@@ -152,7 +154,7 @@ func (s *Shard) buildReport() (built report) {
 		switch {
 		case current.file == nil || current.file.presence != intact:
 		case isKnown(&s.offer.tasks[lane].file):
-			progress.hasFile = true
+			progress.hasFile = current.file.name == s.offer.tasks[lane].file.Name
 		default:
 			progress.built = *current.file.descriptor
 		}

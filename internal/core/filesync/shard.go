@@ -97,6 +97,7 @@ func (s *Shard) Observe(state State) {
 	if !state.Catalog.IsSame(&s.state.Catalog) {
 		s.observeCatalog(state.Catalog)
 	}
+	s.observePins(state.PinnedCatalogs)
 	s.state = state
 	s.isStateContinuous = s.hasState()
 }

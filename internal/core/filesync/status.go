@@ -40,8 +40,7 @@ func (s *Shard) GetStatus() Status {
 		status.UnavailableFiles = append(status.UnavailableFiles, unavailable.descriptor)
 	}
 	if s.replica.IsLeader() && status.FileCount > 0 {
-		status.LacksCopies = s.coordinator == nil ||
-			!s.coordinator.areCopiesRestored(func(member *memberState) bool { return member.report.coverage == coversAll })
+		status.LacksCopies = s.coordinator == nil || !s.coordinator.areCopiesRestored(s.coordinator.hasAllFiles)
 	}
 	return status
 }
@@ -70,7 +69,8 @@ type Inspection struct {
 
 // Inspect changes nothing.
 func (s *Shard) Inspect() Inspection {
-	inspection := Inspection{UnlistedCount: s.inventory.count(unlistedQueue), HasTask: s.offer.tasks != [laneCount]task{}}
+	inspection := Inspection{UnlistedCount: s.inventory.count(unlistedQueue) + s.inventory.count(pinnedQueue)}
+	inspection.HasTask = s.offer.tasks != [laneCount]task{}
 	for name, known := range s.inventory.files {
 		if known.presence == intact {
 			inspection.IntactFiles = append(inspection.IntactFiles, name)

@@ -42,6 +42,8 @@ type lane struct {
 	failureCount  int
 	failedBuilder quorum.NodeID
 	retryAt       time.Duration
+	// lastDuration is that of the last task that added its file. On slow links it sets the timeout.
+	lastDuration time.Duration
 }
 
 // taskPacer has the start times of the young tasks that a node leads in one lane.
@@ -214,7 +216,8 @@ func (l *lane) getProgress(laneIndex int, member *memberState) taskProgress {
 func (c *coordinator) isTaskLost(laneIndex int) bool {
 	s := c.shard
 	current := &c.lanes[laneIndex]
-	if s.getNow()-current.startedAt > laneLimits[laneIndex].timeout<<min(current.failureCount, maxDoublings) {
+	timeout := max(laneLimits[laneIndex].timeout, 2*current.lastDuration)
+	if s.getNow()-current.startedAt > timeout<<min(current.failureCount, maxDoublings) {
 		return true
 	}
 	node := current.task.builder
@@ -233,8 +236,9 @@ func (c *coordinator) isTaskLost(laneIndex int) bool {
 func (c *coordinator) endTask(laneIndex int, hasFailed bool) {
 	current := &c.lanes[laneIndex]
 	c.shard.node.pacing[laneIndex].release(current.startedAt)
-	var next lane
+	next := lane{lastDuration: min(c.shard.getNow()-current.startedAt, laneLimits[laneIndex].timeout<<maxDoublings)}
 	if hasFailed {
+		next.lastDuration = current.lastDuration
 		next.failureCount = current.failureCount + 1
 		next.failedBuilder = current.task.builder
 	}

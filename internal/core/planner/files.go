@@ -18,6 +18,7 @@ func (s *shardPlan) mustAwaitFiles(table quorum.Table) bool {
 		return false
 	}
 	s.scheduleRetry()
+	s.budget.releaseJoinSlot(s.view.ID) // the state is copied, and the files have their own limit
 	if s.view.TableAge >= slowMoveDelay {
 		s.noteBlockedMove(leaver, "leaves once the other members have copied the archive's files: 'wqkv status' shows their progress")
 	}
