@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -97,6 +98,39 @@ func (a *testArchive) checkRecords() {
 }
 
 // Leaders with different policies plan steps, whose files arrive late, in any order and more than once.
+// checkChanges compares VisitChanges, IsSame and HasFile with the sets of names.
+func checkChanges(t *rapid.T, old, next *Catalog) {
+	names := collectNames(old)
+	expected := collectNames(next)
+	if next.IsSame(old) && !maps.Equal(names, expected) {
+		t.Fatalf("catalogs with different files count as the same")
+	}
+	for file := range old.ListFiles(AllHashes) {
+		if next.HasFile(file) != expected[file.Name] {
+			t.Fatalf("HasFile is %t for %+v", next.HasFile(file), file.Extent)
+		}
+	}
+	setName := func(file *Descriptor, isListed bool) {
+		if names[file.Name] == isListed || expected[file.Name] != isListed {
+			t.Fatalf("the file of %+v has not changed, or was visited twice", file.Extent)
+		}
+		names[file.Name] = isListed
+	}
+	next.VisitChanges(old, func(file *Descriptor) { setName(file, true) }, func(file *Descriptor) { setName(file, false) })
+	maps.DeleteFunc(names, func(_ Name, isListed bool) bool { return !isListed })
+	if !maps.Equal(names, expected) {
+		t.Fatalf("the changes give %d files, expected %d", len(names), len(expected))
+	}
+}
+
+func collectNames(catalog *Catalog) map[Name]bool {
+	names := map[Name]bool{}
+	for file := range catalog.ListFiles(AllHashes) {
+		names[file.Name] = true
+	}
+	return names
+}
+
 func TestCatalogKeepsEveryRecord(t *testing.T) {
 	acceptedCount := 0
 	refusedCount := 0
@@ -108,6 +142,7 @@ func TestCatalogKeepsEveryRecord(t *testing.T) {
 			hashPool = append(hashPool, random.Uint64())
 		}
 		var builtFiles []Descriptor
+		var history []Catalog
 		for range 80 {
 			frozen := a.catalog
 			frozenEncoding := frozen.AppendTo(nil)
@@ -138,9 +173,12 @@ func TestCatalogKeepsEveryRecord(t *testing.T) {
 			if !bytes.Equal(frozen.AppendTo(nil), frozenEncoding) {
 				t.Fatalf("a copy of the catalog has changed")
 			}
+			checkChanges(t, &frozen, &a.catalog)
 			reader := codec.NewReader(a.catalog.AppendTo(nil))
 			a.catalog = ReadCatalog(&reader)
 			requireNoError(t, reader.Finish())
+			history = append(history, a.catalog)
+			checkChanges(t, &history[random.IntN(len(history))], &history[random.IntN(len(history))])
 			a.checkRecords()
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"bunting.example/wqkv/internal/core/health"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
@@ -19,6 +20,10 @@ func (s *shardPlan) planMembership() Action {
 	}
 	if len(s.members) > len(s.intended) {
 		s.reserveJoinSlot(s.members)
+		if s.isJoinInterrupted() {
+			s.scheduleRetry()
+			return Action{}
+		}
 		return s.planLeave()
 	}
 	s.budget.releaseJoinSlot(s.view.ID)
@@ -266,6 +271,16 @@ func isCatchingUp(m *member) bool { return m.votes == 0 && !m.ready && m.isFast(
 
 func (s *shardPlan) hasFailedDuringJoin(m *member) bool {
 	return m.votes == 0 && m.class == classDown && m.verdict.Since >= s.now-s.view.TableAge
+}
+
+// isJoinInterrupted reports that an intended joiner has answered, and has had a fault for less than joinOutageTimeout.
+// Cancelling its join would discard its copy and cost joinBackoff. A substitute is cancelled at once, since another can join.
+func (s *shardPlan) isJoinInterrupted() bool {
+	joiner := &s.members[len(s.members)-1]
+	_, hasAnswered := s.monitor.GetLoad(joiner.id)
+	faultAge := s.now - joiner.verdict.FaultStart
+	return joiner.intended && joiner.votes == 0 && !joiner.isFast() && joiner.verdict.State != health.Limited &&
+		hasAnswered && faultAge <= s.view.TableAge && faultAge < joinOutageTimeout
 }
 
 // listLeavers returns the members that may leave, the least useful first, or none while the joining member catches up.

@@ -53,6 +53,8 @@ const (
 	downVoterDelay = 2 * time.Second
 	// joinTimeout cancels a join whose replica has made no progress for this long.
 	joinTimeout = 2 * time.Minute
+	// joinOutageTimeout is how long a join waits for a node that has stalled or is restarting.
+	joinOutageTimeout = 10 * time.Second
 	// joinBackoff delays the next join of an intended member after its cancelled join.
 	// A node that is not a peer looks healthy, so only a join shows that it is down.
 	joinBackoff = 30 * time.Second
