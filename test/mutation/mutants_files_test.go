@@ -34,7 +34,11 @@ func init() {
 		},
 		{
 			name: "file_deleted_before_its_entry_is_applied", file: "filesync/deletion.go", testName: "TestMembersKeepAFileUntilTheyApplyItsEntry",
-			original: " && unlisted.deletableIndex <= s.state.AppliedIndex",
+			original: " && unlisted.deletableIndex <= settledIndex", replacement: " && settledIndex >= 0",
+		},
+		{
+			name: "file_deleted_before_its_entry_is_flushed", file: "filesync/deletion.go", testName: "TestDiskKeepsTheFilesOfItsFlushedCatalog",
+			original: "min(s.state.AppliedIndex, s.flushedCommit.index)", replacement: "s.state.AppliedIndex",
 		},
 		{
 			name: "file_deleted_for_a_deposed_leader", file: "filesync/deletion.go", testName: "TestRolledBackReplicaDeletesNothingForADeposedLeader",

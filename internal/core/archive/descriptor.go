@@ -6,7 +6,7 @@
 // lists the files, and a new file replaces whatever the catalog has in its rectangle.
 //
 // The package does no I/O of its own and reads no clock: a file is an io.Writer or an io.ReaderAt.
-// No shard uses it yet. journal/archive-files.md has the design and its measurements.
+// Package filesync replicates the files. journal/archive-files.md has the design and its measurements.
 package archive
 
 import (

@@ -150,7 +150,7 @@ func TestMemberFetchesTheFilesOfAStateCopy(t *testing.T) {
 	c.Partition(5)
 	c.resumeFileCopies(5)
 	c.Advance(3 * time.Second)
-	c.putOtherKey(1, largeValue)
+	c.putOtherKey(c.WaitForLeader(allNodes[:4]...), largeValue)
 	c.Advance(settleDelay)
 	if len(c.getStatus(5).Archive.UnavailableFiles) > 0 {
 		t.Fatalf("the isolated node has the status %+v, expected no verdict on any file", c.getStatus(5).Archive)
@@ -187,6 +187,19 @@ func TestRestartKeepsAFileWhoseEntryIsNotApplied(t *testing.T) {
 	c.Advance(settleDelay)
 	if c.nodes[5].deletedCount != 0 || c.nodes[5].savedBytes != 0 {
 		t.Fatalf("node 5 has deleted %d files and saved %d bytes, expected it to keep its copy", c.nodes[5].deletedCount, c.nodes[5].savedBytes)
+	}
+}
+
+func TestDiskKeepsTheFilesOfItsFlushedCatalog(t *testing.T) {
+	c := startClusterWithFiles(t, 3, mergeFourFiles)
+	c.nodes[5].flushDelay = time.Hour
+	c.addFiles(1, 1)
+	c.WaitUntil("node 5 has applied the merge", func() bool { return len(c.listFiles(5)) == 1 })
+	c.Advance(settleDelay)
+	c.Partition(5)
+	c.start(5)
+	if len(c.listFiles(5)) != 3 || !c.hasFiles(5, c.listFiles(5)) {
+		t.Fatalf("node 5 lists %d files and has %d, expected the 3 from before the merge", len(c.listFiles(5)), c.countStoredFiles(5))
 	}
 }
 

@@ -62,7 +62,8 @@ func (s *Shard) prepareLoader(lane int) loader {
 	}
 	shard := s.replica.GetShard()
 	return func(builder *archive.Builder, disk archive.Disk) (archive.Summary, error) {
-		return loadMerge(builder, merge, func(name archive.Name) io.ReaderAt { return disk.GetData(archive.Key{Shard: shard, Name: name}) })
+		getData := func(name archive.Name) io.ReaderAt { return disk.GetData(archive.Key{Shard: shard, Name: name}) }
+		return loadMerge(builder, merge, getData)
 	}
 }
 

@@ -182,10 +182,10 @@ func (s *Shard) startFetch(missing *file, source quorum.NodeID, isOld bool) {
 	s.fetchCount++
 	if isOld {
 		limiter.oldCount++
-		copyTime := time.Duration(missing.descriptor.GetFileBytes()) * time.Second / time.Duration(s.node.options.CopyBytesPerSecond)
+		copyTime := time.Duration(missing.descriptor.GetFileBytes() * int64(time.Second) / s.node.options.CopyBytesPerSecond)
 		limiter.oldFetchAt = max(limiter.oldFetchAt, s.getNow()-copyBurst) + copyTime
 	}
-	s.node.host.FetchArchiveFile(&Fetch{From: source, Shard: s.replica.GetShard(), File: missing.descriptor, Finish: func(err error) {
+	finish := func(err error) {
 		index := slices.Index(limiter.sources, source)
 		limiter.sources = slices.Delete(limiter.sources, index, index+1)
 		if isOld {
@@ -194,7 +194,8 @@ func (s *Shard) startFetch(missing *file, source quorum.NodeID, isOld bool) {
 		s.hasInput = true
 		s.noteFetchResult(missing, source, err)
 		s.finishCopy(missing, err)
-	}})
+	}
+	s.node.host.FetchArchiveFile(&Fetch{From: source, Shard: s.replica.GetShard(), File: missing.descriptor, Finish: finish})
 }
 
 func (s *Shard) noteFetchResult(missing *file, source quorum.NodeID, err error) {

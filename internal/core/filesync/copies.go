@@ -57,9 +57,10 @@ func (c *coordinator) advanceReleases() {
 		}
 	}
 	c.formerMembers = slices.DeleteFunc(c.formerMembers, func(former formerMember) bool {
-		isReleased := !s.isIntended(former.node) && !s.replica.IsChanging() && c.areCopiesRestored(func(member *memberState) bool {
+		hasAllFiles := func(member *memberState) bool {
 			return member.report.offerSequence >= former.sequence && member.report.completeIndex >= former.index
-		})
+		}
+		isReleased := !s.isIntended(former.node) && !s.replica.IsChanging() && c.areCopiesRestored(hasAllFiles)
 		if isReleased {
 			s.send(former.node, replica.Message{Kind: ReleaseReply, RPCID: former.releaseID})
 		}

@@ -16,9 +16,27 @@ const (
 	releaseInterval = time.Second
 )
 
+// flushedCommit follows the commit index on the local disk. A file stays until a restart can no longer find a catalog
+// that lists it, because this disk may be the only one from which the shard is salvaged.
+type flushedCommit struct {
+	index uint64
+	// nextIndex replaces index once nextBatch is flushed.
+	nextIndex, nextBatch uint64
+}
+
+func (s *Shard) updateFlushedCommit() {
+	// The second pass serves an idle replica, whose latest record is flushed too.
+	for range 2 {
+		if s.flushedCommit.nextBatch <= s.node.env.FlushedBatch {
+			s.flushedCommit.index = s.flushedCommit.nextIndex
+			s.flushedCommit.nextIndex, s.flushedCommit.nextBatch = s.replica.GetSavedCommit()
+		}
+	}
+}
+
 func (s *Shard) isPinned(candidate *file) bool {
-	return candidate.descriptor != nil &&
-		slices.ContainsFunc(s.state.PinnedCatalogs, func(pinned archive.Catalog) bool { return pinned.HasFile(candidate.descriptor) })
+	hasFile := func(pinned archive.Catalog) bool { return pinned.HasFile(candidate.descriptor) }
+	return candidate.descriptor != nil && slices.ContainsFunc(s.state.PinnedCatalogs, hasFile)
 }
 
 func (s *Shard) observePins(catalogs []archive.Catalog) {
@@ -41,12 +59,14 @@ func (s *Shard) deleteFiles() {
 	// A recovering replica may have forgotten a later term, so its offer may be that of a deposed leader.
 	hasCurrentOffer := s.offer.sequence > 0 && !s.replica.IsRecovering()
 	isBlocked := s.node.isDeleting || s.getNow() < s.node.deleteAt
+	s.updateFlushedCommit()
+	settledIndex := min(s.state.AppliedIndex, s.flushedCommit.index)
 	var obsolete []*file
 	for unlisted := range s.inventory.iterate(unlistedQueue) {
 		if unlisted.deletableIndex == 0 && hasCurrentOffer {
 			unlisted.deletableIndex = s.offer.index
 		}
-		isObsolete := s.isReleased || unlisted.deletableIndex != 0 && unlisted.deletableIndex <= s.state.AppliedIndex
+		isObsolete := s.isReleased || unlisted.deletableIndex != 0 && unlisted.deletableIndex <= settledIndex
 		switch {
 		case !isObsolete || isBlocked || unlisted.isBusy || len(obsolete) == maxDeletedFiles:
 		case s.isPinned(unlisted):

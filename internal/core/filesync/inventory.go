@@ -56,7 +56,7 @@ type file struct {
 	lackingNodes []quorum.NodeID
 	retryAt      time.Duration
 
-	// deletableIndex is the applied index from which the file may be deleted unless it is listed, or 0 if none is known.
+	// deletableIndex is the applied and flushed index from which the file may be deleted unless it is listed, or 0 if none is known.
 	deletableIndex uint64
 	isPinned       bool
 
@@ -92,14 +92,11 @@ func (v *inventory) describe(descriptor *archive.Descriptor) *file {
 	return found
 }
 
-func (v *inventory) listFile(descriptor *archive.Descriptor, isNew bool, now time.Duration) {
+func (v *inventory) listFile(descriptor *archive.Descriptor, addedAt time.Duration) {
 	added := v.describe(descriptor)
 	added.isListed = true
 	added.deletableIndex = 0
-	added.addedAt = 0
-	if isNew {
-		added.addedAt = now
-	}
+	added.addedAt = addedAt
 	added.isPinned = false
 	added.resetRounds()
 	v.listedCount++
@@ -107,12 +104,10 @@ func (v *inventory) listFile(descriptor *archive.Descriptor, isNew bool, now tim
 	v.requeue(added)
 }
 
-func (v *inventory) unlistFile(descriptor *archive.Descriptor, isSuperseded bool) {
+func (v *inventory) unlistFile(descriptor *archive.Descriptor, deletableIndex uint64) {
 	removed := v.files[descriptor.Name]
 	removed.isListed = false
-	if isSuperseded {
-		removed.deletableIndex = 1
-	}
+	removed.deletableIndex = deletableIndex
 	v.listedCount--
 	v.listedBytes -= descriptor.GetFileBytes()
 	v.requeue(removed)

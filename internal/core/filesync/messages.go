@@ -170,7 +170,11 @@ func decodeReport(encoded []byte) (report, error) {
 		freezeTail:    reader.Uvarint(),
 	}
 	for lane := range decoded.progress {
-		decoded.progress[lane] = taskProgress{built: readDescriptor(&reader), hasBuildFailed: reader.Bool(), hasFile: reader.Bool()}
+		decoded.progress[lane] = taskProgress{
+			built:          readDescriptor(&reader),
+			hasBuildFailed: reader.Bool(),
+			hasFile:        reader.Bool(),
+		}
 	}
 	return decoded, reader.Finish()
 }

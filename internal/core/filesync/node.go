@@ -18,7 +18,8 @@ type Host interface {
 	FetchArchiveFile(fetch *Fetch)
 	// GetBootID returns the boot ID in a peer's latest frame, or 0. Shard.NotePeerRestart follows each change.
 	GetBootID(node quorum.NodeID) uint64
-	// WakeShard makes the next tick visit a shard, which it attaches if the node has none. It returns nil if the shard cannot exist.
+	// WakeShard makes the next tick visit a shard, which it attaches if the node has none.
+	// It returns nil if the shard cannot exist.
 	WakeShard(id quorum.ShardID) *Shard
 }
 
@@ -92,7 +93,9 @@ func (n *Node) listFiles() {
 // A tail that cannot be frozen counts as gone, so it does not turn the other shards' tails into tiny files.
 func (n *Node) requestFreezes() {
 	largestFirst := slices.Clone(n.shards)
-	slices.SortStableFunc(largestFirst, func(left, right *Shard) int { return cmp.Compare(right.state.TailBytes, left.state.TailBytes) })
+	slices.SortStableFunc(largestFirst, func(left, right *Shard) int {
+		return cmp.Compare(right.state.TailBytes, left.state.TailBytes)
+	})
 	remainingBytes := n.tailBytes
 	for _, large := range largestFirst {
 		if remainingBytes <= n.options.TailBudgetBytes/4*3 {

@@ -53,7 +53,8 @@ type Shard struct {
 	// isStateContinuous means that the next State results from applying entries to state.
 	isStateContinuous bool
 
-	inventory inventory
+	inventory     inventory
+	flushedCommit flushedCommit
 	member
 	copier
 	// coordinator is nil unless this replica leads, and has had anything to coordinate in this term.
@@ -87,6 +88,7 @@ func (s *Shard) IsIdle() bool { return !s.hasInput && !s.hasWork }
 func (s *Shard) NoteStateReplaced() {
 	s.isStateContinuous = false
 	s.completeIndex = 0
+	s.flushedCommit = flushedCommit{}
 	s.hasInput = true
 }
 
@@ -95,23 +97,29 @@ func (s *Shard) Observe(state State) {
 	s.node.tailBytes += state.TailBytes - s.state.TailBytes
 	s.isStateContinuous = s.isStateContinuous && state.AppliedIndex >= s.state.AppliedIndex
 	if !state.Catalog.IsSame(&s.state.Catalog) {
-		s.observeCatalog(state.Catalog)
+		s.observeCatalog(&state)
 	}
 	s.observePins(state.PinnedCatalogs)
 	s.state = state
 	s.isStateContinuous = s.hasState()
 }
 
-func (s *Shard) observeCatalog(catalog archive.Catalog) {
+func (s *Shard) observeCatalog(next *State) {
 	n := s.node
 	n.listedBytes -= s.inventory.listedBytes
 	if s.inventory.listedBytes > 0 {
 		n.archivingCount--
 	}
-	catalog.VisitChanges(&s.state.Catalog,
-		func(added *archive.Descriptor) { s.inventory.listFile(added, s.isStateContinuous, s.getNow()) },
-		// Another state may be older than the previous one, and then the file will be listed again.
-		func(removed *archive.Descriptor) { s.inventory.unlistFile(removed, s.isStateContinuous) })
+	// A state that replaces the previous one may be older, and then its log will list the removed files again.
+	var addedAt time.Duration
+	var deletableIndex uint64
+	if s.isStateContinuous {
+		addedAt = s.getNow()
+		deletableIndex = next.AppliedIndex
+	}
+	next.Catalog.VisitChanges(&s.state.Catalog,
+		func(added *archive.Descriptor) { s.inventory.listFile(added, addedAt) },
+		func(removed *archive.Descriptor) { s.inventory.unlistFile(removed, deletableIndex) })
 	n.listedBytes += s.inventory.listedBytes
 	if s.inventory.listedBytes > 0 {
 		n.archivingCount++

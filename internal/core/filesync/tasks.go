@@ -12,7 +12,8 @@ import (
 var laneLimits = [laneCount]struct {
 	// timeout ends a task, and doubles with each failure in a row.
 	timeout time.Duration
-	// A node leads at most maxTasks tasks that are younger than pacedAge. Older ones are stuck, and must not stop the other shards.
+	// A node leads at most maxTasks tasks that are younger than pacedAge.
+	// Older ones are stuck, and must not stop the other shards.
 	maxTasks int
 	pacedAge time.Duration
 }{

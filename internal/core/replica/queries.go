@@ -10,3 +10,6 @@ func (r *Replica) GetVoters() *quorum.Voters { return &r.members.voters }
 
 // ListIntendedMembers returns the argument of SetIntendedMembers.
 func (r *Replica) ListIntendedMembers() []quorum.NodeID { return r.members.intended }
+
+// GetSavedCommit returns the commit index that a restart finds once batch is flushed.
+func (r *Replica) GetSavedCommit() (index, batch uint64) { return r.disk.savedCommit, r.disk.lastBatch }
