@@ -13,7 +13,9 @@ func TestJoinSurvivesAShortOutage(t *testing.T) {
 	s := startSimulation(t, buildNodes(0, 7, 1), placement.Settings{}, allMechanisms)
 	s.setMap(s.clusterMap.AddNodes(buildNodes(7, 1, 1)...))
 	added := s.Nodes[7]
-	isJoining := func(shard *modelShard) bool { return shard.Table.FindMember(added.ID) >= 0 && shard.Table.GetVotes(added.ID) == 0 }
+	isJoining := func(shard *modelShard) bool {
+		return shard.Table.FindMember(added.ID) >= 0 && shard.Table.GetVotes(added.ID) == 0
+	}
 	for !slices.ContainsFunc(s.shards, isJoining) {
 		s.runFor(roundInterval)
 	}
