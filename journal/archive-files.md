@@ -1,6 +1,7 @@
 # The archive's files, and how they are merged
 
-**State.** `internal/core/archive` has the file format, the catalog and the merge policy, and `storage.Archive` keeps the files on disk. No shard uses them yet.
+**State.** `internal/core/archive` has the file format, the catalog and the merge policy, and `storage.Archive` keeps the files on disk. Every shard uses them from protocol version 5.
+[archive-state.md](archive-state.md) has the tail and the retention, and [archive-replication.md](archive-replication.md) has how files reach the replicas.
 
 ## The problem
 
@@ -105,14 +106,17 @@ The amplifications are computed, for the year's shard, without the young tiers.
 - **A descriptor with a wrong `HomePageCount` made stored records absent,** with valid checksums. The field is now in their seed.
 - **A page with valid checksums was trusted.** A time of 2³²-1 in it stopped the merging process, and one hash that was too high hid the rest of the page. A read now checks the order and the times of each whole page.
 
-## What the rest of the archive must do
+## What this design asked of the rest
 
-- **Write a hold's outcome again in the tail of its closing.** The archive never expires a closing before its hold, but may expire the hold before a closing in a later tail.
-- **Freeze** a tail at 1 MiB, which is every 6 minutes for a shard at the peak and every 5 s for the merchant, or earlier if the node's budget for all tails is exceeded, largest first. No timer is needed without a retention.
-  One tail is frozen at a time, so under a burst the next one is simply larger.
-- **A backup that copies every new file copies 3 to 9 times the new bytes,** because merged files have new names. Reading only the records that are later than the base's would store each once; that is undecided.
-- A member can check a merged file against its own inputs with `Builder.Summarize`, for the price of reading them. Without that, a builder whose memory fails before it sums the records goes unnoticed.
-- After `DropFile`, a write without `first_sent_at` cannot be told from a resend of a lost one. The command that drops a file must therefore make that field required, as a finite retention does.
-- With a finite retention, records stay until their run is merged or has expired as a whole. How much longer that is was not measured.
-- `storage.Archive` reads with direct I/O, like every other file, so there is no page cache to be cold, and each read opens its file. Neither cost was measured.
-- Still to build: the tail in the shard's state, the `Freeze` entry and the two that add a file, copying between replicas, the choice of filters to keep, checked writes, backups, and the simulator's oracles.
+| Requirement | What was built |
+|---|---|
+| The archive may expire a hold before a closing in a later tail, so the hold's outcome must be in its closing's tail too | A closing writes it again, and `Freeze` carries it while a capture is in transit |
+| Freeze at 1 MiB, which is every 6 minutes for a shard at the peak and every 5 s for the merchant, or earlier over the node's budget | As asked. One tail is frozen at a time, so under a burst the next one is simply larger |
+| A builder whose memory fails before it sums a merge's records goes unnoticed | The builder compares the result with its inputs' descriptors or, for a partial step, with a second read of them. No other member checks it |
+| After `DropFile`, a write without `first_sent_at` cannot be told from a resend of a lost one | The drop makes that field required for good |
+
+Still open:
+
+- **A backup that copies every new file copies 3 to 9 times the new bytes,** because merged files have new names. Reading only the records that are later than the base's would store each once.
+- The second read of a partial merge step is not in the costs above. It adds the inputs' bytes in reads, and at most the 210 ns of a build per record, on one replica.
+- `storage.Archive` reads with direct I/O, like every other file, so there is no page cache to be cold, and each read opens its file.

@@ -61,6 +61,10 @@ func TestImportsPointOneWay(t *testing.T) {
 	}
 	requireLayers(t, dependencies, layers)
 	requireLayers(t, dependencies, slices.Concat(stateLayers, layers[2:]))
+	requireLayers(t, dependencies, [][]string{
+		{"internal/core/archive"}, {"internal/core/outcome"}, {"internal/core/filesync"}, {"internal/core/lookup"}, {"internal/core/shard"},
+	})
+	requireNoImport(t, dependencies, "internal/core/filesync", "internal/core/kv", "internal/core/planner")
 	requireNoImport(t, dependencies, "internal/core/replica", append(slices.Concat(stateLayers...), "internal/core/command")...)
 	requireNoImport(t, dependencies, "client", append(slices.Concat(append(layers[1:], stateLayers...)...), "internal/daemon/storage")...)
 	requireNoImport(t, dependencies, "cmd/wqkv", "testing", "internal/testsupport/sim", "internal/testsupport/scripted", "internal/testsupport/kvtest",
@@ -69,7 +73,8 @@ func TestImportsPointOneWay(t *testing.T) {
 
 func TestDeterministicCoreImportsNoIO(t *testing.T) {
 	imports := listPackages(t, "Imports")
-	for _, name := range []string{"quorum", "replica", "shard", "health", "planner", "engine", "event", "lookup",
+	for _, name := range []string{"quorum", "replica", "shard", "health", "planner", "engine", "event",
+		"archive", "filesync", "lookup",
 		"kv", "kv/legacy", "kv/legacy/wallclock", "keys", "outcome", "payment", "secret", "stateformat"} {
 		requireNoImport(t, imports, "internal/core/"+name, "os", "net", "net/http", "syscall", "crypto/rand", "internal/network/transport")
 	}
