@@ -96,6 +96,8 @@ func FormatTimeUntilFull(node *wqkvv1.NodeSummary) string {
 		return "-"
 	case days > maxShownDays:
 		return fmt.Sprintf(">%d days", maxShownDays)
+	case days > 0 && days < 0.1:
+		return "<0.1 days"
 	case days < minDaysUntilFull:
 		return fmt.Sprintf("%.1f days", days)
 	}
@@ -115,7 +117,7 @@ func isFillingSoon(node *wqkvv1.NodeSummary) bool {
 func describeDisk(node *wqkvv1.NodeSummary) (notes []string) {
 	// Under load a replica nearly always waits for its newest file.
 	if node.Archive.GetMissingCount() > uint64(node.ReplicaCount) {
-		notes = append(notes, fmt.Sprintf("%d archive files to fetch (%s)", node.Archive.MissingCount, humanize.IBytes(node.Archive.MissingBytes)))
+		notes = append(notes, fmt.Sprintf("lacks %d archive files (%s)", node.Archive.MissingCount, humanize.IBytes(node.Archive.MissingBytes)))
 	}
 	if isFillingSoon(node) {
 		notes = append(notes, "disk full in "+FormatTimeUntilFull(node))
