@@ -59,8 +59,8 @@ The metric is in seconds, because Prometheus' linter refuses days.
 
 ## Wipes in a row could have lost every copy
 
-A wiped node gets its state and votes within seconds, and fetches its files for hours. `wqkv status --check` passed 0.2 s after such a node had started, so a script that wipes one node after another would have gone through
-all six copies of the oldest files. The check now also waits for the files.
+A wiped node gets its state and votes within seconds, and fetches its files for hours. `wqkv status --check` looked only at the state: in a run with faults it passed while nine shards lacked copies.
+A script that wipes one node after another would so have gone through all six copies of the oldest files. The check now also waits for the files.
 
 ## Reads open their file
 
