@@ -107,7 +107,7 @@ func init() {
 		},
 		{
 			name: "restore_admits_undated_resend", file: "core/outcome/backup_horizons.go", testName: "TestNoScheduleOfClocksAppliesTwiceOrCancelsFalsely",
-			original: "s.requiresFirstSend || horizons.requiresFirstSend", replacement: "false",
+			original: "s.requiresFirstSend || horizons.RequiresFirstSend", replacement: "false",
 		},
 		{
 			name: "restored_transfer_lacks_timestamp", file: "core/outcome/backup_records.go", testName: "TestRestoredTransferKeepsItsFutureFirstSend",

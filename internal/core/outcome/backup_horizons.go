@@ -21,8 +21,8 @@ type Horizons struct {
 	Version7Ms int64
 	// SentMs is the horizon of first_sent_at.
 	SentMs int64
-	// requiresFirstSend means that the resend of a forgotten write would look new without first_sent_at.
-	requiresFirstSend bool
+	// RequiresFirstSend means that the resend of a forgotten write would look new without first_sent_at.
+	RequiresFirstSend bool
 	// latestSentMs is the highest timestamp among the transfers in transit. Those that are credited become records without a time.
 	latestSentMs int64
 }
@@ -34,7 +34,7 @@ func (s *View) BuildHorizons(fromMs int64, unsettled []Digest) Horizons {
 		requests:          s.requestHorizon,
 		Version7Ms:        s.version7HorizonMs,
 		SentMs:            s.sentHorizonMs,
-		requiresFirstSend: s.requiresFirstSend,
+		RequiresFirstSend: s.requiresFirstSend,
 	}
 	// Up to protocol version 4, a restore could ignore future request IDs, and only stop their cancellation.
 	if s.lostHorizonMs > min(s.horizonMs, fromMs)+command.MaxRequestIDLead.Milliseconds() {
@@ -57,7 +57,7 @@ func (h *Horizons) Merge(other Horizons, nowMs int64) {
 	h.requests.merge(other.requests, nowMs)
 	h.Version7Ms = max(h.Version7Ms, other.Version7Ms)
 	h.SentMs = max(h.SentMs, other.SentMs)
-	h.requiresFirstSend = h.requiresFirstSend || other.requiresFirstSend
+	h.RequiresFirstSend = h.RequiresFirstSend || other.RequiresFirstSend
 	h.latestSentMs = max(h.latestSentMs, other.latestSentMs)
 }
 
@@ -76,7 +76,7 @@ func (h *Horizons) AppendTo(dst []byte) []byte {
 	for _, field := range [...]int64{h.Version7Ms, h.SentMs, h.latestSentMs, h.requests.horizonMs} {
 		dst = binary.AppendVarint(dst, field)
 	}
-	dst = codec.AppendBool(dst, h.requiresFirstSend)
+	dst = codec.AppendBool(dst, h.RequiresFirstSend)
 	for _, gap := range h.requests.horizonGaps {
 		dst = gap.appendTo(dst)
 	}
@@ -88,7 +88,7 @@ func DecodeHorizons(encoded []byte) (Horizons, error) {
 	fields := codec.NewReader(encoded)
 	horizons := Horizons{Version7Ms: fields.Varint(), SentMs: fields.Varint(), latestSentMs: fields.Varint()}
 	horizons.requests.horizonMs = fields.Varint()
-	horizons.requiresFirstSend = fields.Bool()
+	horizons.RequiresFirstSend = fields.Bool()
 	horizons.requests.readHorizonGaps(&fields)
 	return horizons, fields.Finish()
 }
@@ -102,7 +102,7 @@ func (s *State) RestoreHorizons(step *command.RestoreArguments) bool {
 	s.merge(horizons.requests, step.HorizonMs)
 	s.version7HorizonMs = max(s.version7HorizonMs, horizons.Version7Ms, 1)
 	s.sentHorizonMs = max(s.sentHorizonMs, horizons.SentMs)
-	s.requiresFirstSend = s.requiresFirstSend || horizons.requiresFirstSend
+	s.requiresFirstSend = s.requiresFirstSend || horizons.RequiresFirstSend
 	s.restoredSentMs = max(s.restoredSentMs, horizons.latestSentMs)
 	return true
 }

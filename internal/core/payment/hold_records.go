@@ -4,6 +4,8 @@ package payment
 // clocks, so it never expires early. Its expires_at stays, so the time until the restore admits no late Capture.
 
 import (
+	"slices"
+
 	"bunting.example/wqkv/internal/core/outcome"
 	"bunting.example/wqkv/internal/core/stateformat"
 )
@@ -35,6 +37,14 @@ func (s *View) YieldHoldRecords(yield func(stateformat.Record) bool, options Rec
 		}
 	})
 }
+
+// HasHoldWithFirstSend reports whether an open hold has a first_sent_at, which format version 4 cannot store.
+func (s *View) HasHoldWithFirstSend() bool {
+	return slices.ContainsFunc(s.holds, func(open *hold) bool { return open.FirstSentMs != 0 })
+}
+
+// IsUndatedHold reports whether r is a client's hold without expires_at.
+func (r *Record) IsUndatedHold() bool { return !r.isTransfer && r.isUndated() }
 
 // computeMarginMs returns the end of remainingMs, the rest of the timeout of open, that is after limit.
 func (s *View) computeMarginMs(open *hold, limit captureLimit, remainingMs int64, options RecordOptions) int64 {

@@ -2,11 +2,13 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
@@ -218,6 +220,10 @@ Idempotency keys and holds carry over, and the transfers in flight are finished.
 		if note != "" {
 			command.PrintErrln("note:", note)
 		}
+		if verified.RequiresFirstSend() {
+			command.PrintErrln("note: this backup may lack old idempotency keys, so the restored cluster requires first_sent_at with each")
+		}
+		options.RequireFirstSend = flags.requireFirstSend
 		if *isDryRun {
 			return printBackupResult(command, "verified", verified.Manifest)
 		}
@@ -236,4 +242,15 @@ Idempotency keys and holds carry over, and the transfers in flight are finished.
 		return printBackupResult(command, status, verified.Manifest)
 	}
 	return command
+}
+
+func (f *bulkFlags) requireFirstSend(ctx context.Context) error {
+	admin, err := f.openAdmin(ctx, f.endpoints)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, f.retryTimeout)
+	defer cancel()
+	_, err = admin.SetSettings(ctx, connect.NewRequest(&wqkvv1.SetSettingsRequest{Values: map[string]string{"require_first_sent_at": "true"}}))
+	return err
 }

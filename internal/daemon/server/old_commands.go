@@ -1,0 +1,65 @@
+package server
+
+// The commands of commit ef65440 still connect to a cluster at protocol version 5. A node refuses them a shard
+// exactly if their copy would lack a part of it.
+
+import (
+	"bytes"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/payment"
+)
+
+// checkCallerFormat returns an error if the caller of request would make a wrong backup or, without isComplete, export of view.
+func checkCallerFormat(view *kv.View, request *wqkvv1.ReadShardRequest, isComplete bool) error {
+	if view.GetVersion() < protocol.Version5 || request.FormatVersion >= uint32(protocol.Version5) {
+		return nil
+	}
+	isOldCommand := request.FormatVersion == 0
+	const remedy = "upgrade the command to use the nodes' release"
+	// The old command retries every other code.
+	const code = connect.CodePermissionDenied
+	if !isComplete {
+		if isOldCommand && hasDebitedMoney(view, []byte(request.Prefix)) {
+			return newError(code, "an export by this older wqkv would lack the money that is held or in transit, and so would its import; %s", remedy)
+		}
+		return nil
+	}
+	omission := describeVersion4Omission(view)
+	switch {
+	case omission == "":
+		return nil
+	case isOldCommand:
+		return newError(code, "a backup by this older wqkv would lack %s; %s", omission, remedy)
+	}
+	// This release's command repeats the request with its next map.
+	return newError(connect.CodeUnavailable, "the cluster has been raised to protocol version 5, and a backup of format version 4 would lack %s", omission)
+}
+
+// hasDebitedMoney reports whether a key with prefix has an open hold or an unsettled transfer.
+// One shard cannot tell whether the destination already has the latter.
+func hasDebitedMoney(view *kv.View, prefix []byte) bool {
+	for hold := range view.IterateHolds {
+		if bytes.HasPrefix(hold.From, prefix) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(view.Payments.GetTransfers(), func(unsettled *payment.Transfer) bool { return bytes.HasPrefix(unsettled.From, prefix) })
+}
+
+// describeVersion4Omission returns what a backup of format version 4 cannot store of view, or "".
+func describeVersion4Omission(view *kv.View) string {
+	for range view.Outcomes.GetCatalog().ListFiles(archive.AllHashes) {
+		return "the idempotency keys in the archive files"
+	}
+	if view.Payments.HasHoldWithFirstSend() {
+		return "the first_sent_at of open holds"
+	}
+	return ""
+}
