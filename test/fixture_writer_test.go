@@ -63,6 +63,7 @@ func TestWriteRestoredFixture(t *testing.T) {
 	}
 	c, config := prepareCluster(t, 5, 5)
 	config.ServerArguments = append(config.ServerArguments, fixtureServerArguments...)
+	config.Settings.IdempotencyRetention = durationpb.New(fixtureRetention)
 	c.restoreFixture(config, fmt.Sprintf("testdata/payments-%d.zip", protocol.Latest-1))
 	c.writeUntilCheckpointed(checkpointedData)
 	staging := t.TempDir()

@@ -251,6 +251,10 @@ func TestCommittedPaymentBackupRestores(t *testing.T) {
 			c, config := prepareCluster(t, 5, 5)
 			config.Settings.ShardCount = 5
 			config.ServerArguments = append(config.ServerArguments, serverArguments...)
+			// At version 5 the retention is unlimited: a finite one would refuse the lost writes, which lack first_sent_at.
+			if fixture.isKeptAtVersion4 {
+				config.Settings.IdempotencyRetention = durationpb.New(fixtureRetention)
+			}
 			c.restoreFixture(config, fixture.getPath())
 			c.verifyFixturePayments(fixture)
 		})
@@ -266,7 +270,6 @@ func TestCommittedPaymentBackupRestores(t *testing.T) {
 
 // restoreFixture starts a cluster, and loads the backup of the fixture at path into it.
 func (c *testCluster) restoreFixture(config devcluster.Config, path string) {
-	config.Settings.IdempotencyRetention = durationpb.New(fixtureRetention)
 	config.Settings.ForRestore = true
 	c.startNodes(config)
 	c.extractFixture(path)
