@@ -142,6 +142,22 @@ func TestReplicaWithLostStateVotesBeforeItHasTheFiles(t *testing.T) {
 	}
 }
 
+func TestOldFilesLeaveTheLastDiskSpaceToNewOnes(t *testing.T) {
+	c := startClusterWithFiles(t, 4)
+	c.crash(5)
+	c.removeFiles(5)
+	c.start(5)
+	c.nodes[5].engine.SetFreeSpace(engine.FreeSpace{MemoryBytes: 1 << 30, DiskBytes: 512})
+	c.waitForRecovery(5)
+	c.addFiles(1, 1)
+	c.Advance(2 * time.Second)
+	if c.countStoredFiles(5) != 1 || !c.getStatus(1).Archive.LacksCopies {
+		t.Fatalf("node 5 has %d files, expected only the new one, and that the leader reports the lack", c.countStoredFiles(5))
+	}
+	c.nodes[5].engine.SetFreeSpace(engine.FreeSpace{MemoryBytes: 1 << 30, DiskBytes: 1 << 30})
+	c.waitForExactFiles(1, 5)
+}
+
 func TestMemberFetchesTheFilesOfAStateCopy(t *testing.T) {
 	c := startClusterWithFiles(t, 1, func(options *engine.Options) { options.RetainedLogBytes = 1 << 10 })
 	c.stallFileCopies(5)

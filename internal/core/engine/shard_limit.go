@@ -43,6 +43,7 @@ type shardLimits struct {
 func (e *Engine) SetFreeSpace(space FreeSpace) {
 	e.shardLimits.freeSpace = space
 	e.shardLimits.isMeasured = true
+	e.env.Files.SetFreeDiskBytes(space.DiskBytes)
 }
 
 func (e *Engine) updateShardLimits() {

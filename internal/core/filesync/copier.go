@@ -18,6 +18,10 @@ const (
 	// copyBurst is the time for which an unused part of Options.CopyBytesPerSecond is kept. It exceeds a tick.
 	copyBurst = 50 * time.Millisecond
 
+	// A node fetches no old file while its free disk space is at most its catalogs' size divided by diskReserveDivisor.
+	// The rebuild of a lost node would otherwise take all the others to their limit, and so stop the writes.
+	diskReserveDivisor = 32
+
 	// After fetches have failed from every source, or on the local disk, a shard pauses for a time that doubles.
 	minFetchPause = 50 * time.Millisecond
 	maxFetchPause = 5 * time.Second
@@ -98,8 +102,8 @@ func (s *Shard) fetchFile(missing *file, builder quorum.NodeID) bool {
 		return s.verifyFile(missing)
 	case isOld && (n.fetches.oldCount >= maxOldFetches || now < n.fetches.oldFetchAt):
 		return false
-	case missing.queue == oldQueue && s.getHealth(s.getSelf()).Limited:
-		return false // the rest of the disk is for new files, and for the log
+	case missing.queue == oldQueue && n.freeDiskBytes <= n.listedBytes/diskReserveDivisor:
+		return false
 	}
 	source, isAnyLeft := s.chooseSource(missing, builder)
 	switch {

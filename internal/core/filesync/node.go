@@ -2,6 +2,7 @@ package filesync
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -39,6 +40,8 @@ type Node struct {
 	tailBytes, listedBytes int64
 	archivingCount         int
 	budgetAt               time.Duration
+	// freeDiskBytes is the latest argument of SetFreeDiskBytes.
+	freeDiskBytes int64
 
 	pacing   [laneCount]taskPacer
 	building [laneCount]int
@@ -54,7 +57,11 @@ func (n *Node) Init(env *replica.Env, host Host, options Options) {
 	n.env = env
 	n.host = host
 	n.options = options
+	n.freeDiskBytes = math.MaxInt64
 }
+
+// SetFreeDiskBytes reports the data that the node can add to its disk before it refuses new data.
+func (n *Node) SetFreeDiskBytes(freeBytes int64) { n.freeDiskBytes = freeBytes }
 
 // Tick does the periodic work that concerns no single shard.
 func (n *Node) Tick() {
