@@ -45,7 +45,12 @@ func init() {
 		{
 			name: "restore_hides_unkeyed_records", file: "core/outcome/version.go",
 			original: "fingerprint <= math.MaxUint32", replacement: "fingerprint <= math.MaxUint32 && false",
-			testPackage: "core/kv", testName: "TestUnkeyedRecordsOutlastVersion5",
+			testPackage: "core/kv", testName: "TestRestoreNoticesEachKindOfUnkeyedRecord",
+		},
+		{
+			name: "restore_hides_unkeyed_outcomes", file: "core/outcome/archive.go",
+			original: "s.mayHaveUnkeyedRecords || mayBeUnkeyed(id, first)", replacement: "s.mayHaveUnkeyedRecords",
+			testPackage: "core/kv", testName: "TestRestoreNoticesEachKindOfUnkeyedRecord",
 		},
 		{
 			name: "version_spares_keys_of_version_1", file: "core/kv/version.go",

@@ -59,8 +59,11 @@ func TestHoldThatArrivesDuringPauseOfIterationDoesNotExpireEarly(t *testing.T) {
 
 func TestKeyThatArrivesDuringPauseOfIterationDoesNotExpireEarly(t *testing.T) {
 	t.Parallel()
+	runAtEachVersion(t, checkKeyThatArrivesDuringPause)
+}
+
+func checkKeyThatArrivesDuringPause(t *testing.T, c *paymentCluster) {
 	const pause = 300 * time.Millisecond
-	c := startPaymentCluster(t)
 	c.ExpectStatus(c.submitByKey(1, c.buildHold("earlier", time.Second)), command.StatusOK)
 	leader := c.nodes[1]
 	leader.crashed = true

@@ -61,6 +61,21 @@ func TestUnkeyedRecordsOutlastVersion5(t *testing.T) {
 	}
 }
 
+func TestRestoreNoticesEachKindOfUnkeyedRecord(t *testing.T) {
+	for expected, write := range map[string]command.Command{
+		"expired": kvtest.WithKey("add", kvtest.BuildAdd("a", -30)),
+		"applied": kvtest.WithKey("hold", kvtest.BuildTransfer("a", "b", 30, 5000)),
+	} {
+		c := kvtest.NewLegacyCluster(t, 1, map[string]int64{"a": 100})
+		c.ExpectOutcome(write, "applied")
+		c.SetSecrets()
+		setVersion(c)
+		c.RestoreInto(1)
+		c.ExpectOutcome(write, expected)
+		c.ExpectValues("a", "70")
+	}
+}
+
 func TestNewShardLooksUpNoUnkeyedIdentity(t *testing.T) {
 	c := kvtest.NewCluster(t, 1, map[string]int64{"a": 100})
 	c.ExpectOutcome(kvtest.WithKey("add", kvtest.BuildAdd("a", 1)), "applied")
