@@ -147,3 +147,20 @@ func TestStalledMergeDelaysNoTail(t *testing.T) {
 		t.Fatalf("%d files took %v, expected 10 within 2s", len(c.listFiles(1)), c.Now-startedAt)
 	}
 }
+
+func TestBacklogOfAMemberDelaysNoTask(t *testing.T) {
+	const backlogCount = 40
+	c := startFileCluster(t)
+	c.Partition(5)
+	c.addFiles(1, backlogCount)
+	c.nodes[5].isFetchStalled = func(fetch *filesync.Fetch) bool { return fetch.File.Tails.Last <= backlogCount }
+	c.Heal()
+	c.waitForTail(5, backlogCount)
+	c.Advance(3 * time.Second)
+	c.stallFetches(3, 4)
+	startedAt := c.Now
+	c.addFiles(1, len(allNodes))
+	if c.Now-startedAt > time.Second {
+		t.Fatalf("%d files took %v, expected at most 1s", len(allNodes), c.Now-startedAt)
+	}
+}

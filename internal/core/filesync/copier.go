@@ -38,12 +38,16 @@ type fetchLimiter struct {
 	oldFetchAt time.Duration
 }
 
-func (l *fetchLimiter) hasCapacity(source quorum.NodeID) bool {
+// hasCapacity keeps half of each limit for the files of tasks, so that no AddFile waits for a member's backlog.
+func (l *fetchLimiter) hasCapacity(source quorum.NodeID, isListed bool) bool {
 	count := 0
 	for _, busy := range l.sources {
 		if busy == source {
 			count++
 		}
+	}
+	if isListed {
+		return count < maxFetchesPerSource/2 && len(l.sources) < maxFetches/2
 	}
 	return count < maxFetchesPerSource && len(l.sources) < maxFetches
 }
@@ -115,7 +119,7 @@ func (s *Shard) fetchFile(missing *file, builder quorum.NodeID) bool {
 	case source == 0:
 		s.pauseFetches()
 		return false
-	case !n.fetches.hasCapacity(source):
+	case !n.fetches.hasCapacity(source, missing.isListed):
 		s.fetchCount++
 		return false
 	}
