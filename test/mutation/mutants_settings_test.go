@@ -11,6 +11,10 @@ func init() {
 			name: "leader_admits_undated_write", file: writeSettings, testName: "TestRequiredFirstSendRefusesOnlyNewUndatedWrites",
 			original: "case settings.RequiresFirstSend &&", replacement: "case false &&",
 		},
+		{
+			name: "only_map_requires_first_send", file: "core/shard/clock.go", testName: "TestLeaderWithOlderMapAppliesNoForgottenWriteAgain",
+			original: "s.env.Host.GetRetention().RequiresFirstSend &&", replacement: "false &&",
+		},
 	} {
 		added.testPackage = "core/engine"
 		mutants = append(mutants, added)

@@ -70,3 +70,33 @@ func TestRequiredFirstSendRefusesOnlyNewUndatedWrites(t *testing.T) {
 		t.Errorf("the balance is %d after two writes, expected 102", result.Balance)
 	}
 }
+
+func TestLeaderWithOlderMapAppliesNoForgottenWriteAgain(t *testing.T) {
+	t.Parallel()
+	c := startPaymentClusterAt(t, protocol.Version5, freezeEachRecord)
+	c.changeSettings(func(settings *placement.Settings) {
+		settings.IdempotencyRetention = placement.UnlimitedRetention
+		settings.RequestRetention = time.Hour
+	}, allNodes...)
+	undated := c.buildKeyedIncrement("undated")
+	dated := c.buildDatedIncrement("dated")
+	identified := c.buildAddToSource(10)
+	for _, write := range []command.Command{undated, dated, identified} {
+		c.ExpectStatus(c.submitByKey(1, write), command.StatusOK)
+	}
+
+	c.changeSettings(func(settings *placement.Settings) {
+		settings.IdempotencyRetention = 10 * time.Second
+		settings.RequestRetention = 10 * time.Second
+		settings.RequiresFirstSend = true
+	}, 1)
+	c.waitForIdempotencyExpiry()
+	c.crash(1)
+	leader := c.WaitForLeader(2, 3, 4, 5)
+	c.expectFirstSendRefusal(leader, undated)
+	c.ExpectStatus(c.submitByKey(leader, dated), command.StatusExpired)
+	c.ExpectStatus(c.submitByKey(leader, identified), command.StatusExpired)
+	if balance := c.readBalance(leader, c.from); balance != "112" {
+		t.Errorf("the balance is %s after three writes, expected 112", balance)
+	}
+}
