@@ -1,0 +1,284 @@
+#!/usr/bin/env python3
+"""Measures idempotency keys on disk, on a temporary cluster. Each case prints its figures last, and takes up to ten minutes on 32 cores."""
+
+import argparse
+import contextlib
+import math
+import signal
+import statistics
+import subprocess
+import sys
+import time
+
+from local_cluster import NODE_COUNT, REPLICA_COUNT, Cluster, Report, run_process, start_cluster, wait_until
+
+KIB = 2**10
+MIB = 2**20
+DAY_S = 86_400
+HOT_KEY = "bench/merchant"
+FILTER_BYTES_PER_KEY = 2.3
+ADDS_ONLY = ("--write-percent", 100, "--add-percent", 100)
+MERCHANT = ("--workload", "merchant", "--keys", 10_000, "--rate", 1000)
+RUN_COUNT = 3
+
+
+class Benchmark:
+    """The options. A rehearsal divides its scale equally between the rates and the durations."""
+
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+
+    def get_rate(self, default_rate: float) -> int:
+        return round((self.options.rate or default_rate) * math.sqrt(self.options.scale))
+
+    def scale_seconds(self, seconds: float) -> int:
+        return max(round(seconds * math.sqrt(self.options.scale)), 2)
+
+    def scale_size(self, size: float) -> int:
+        return round(size * self.options.scale)
+
+    def start_cluster(self, *flags: object, binary: str = "", filter_bytes: int = 0) -> contextlib.AbstractContextManager[Cluster]:
+        binary = binary or self.options.binary
+        # A release without an archive has no such flag.
+        if filter_bytes and "--archive-filter-memory" in subprocess.check_output([binary, "dev", "--help"], text=True):
+            flags += ("--archive-filter-memory", filter_bytes)
+        return start_cluster(binary, self.options.generator or self.options.binary, self.options.base_port, *flags, *self.options.dev_flags.split())
+
+
+def describe_failures(*reports: Report) -> str:
+    causes = {cause for report in reports for cause in report.get("failures", {})}
+    verdict = "verified" if all(report["verified"] for report in reports) else "NOT VERIFIED"
+    return f"{sum(report['failed'] for report in reports)} failed{sorted(causes) or ''}, {verdict}"
+
+
+def describe_resends(cluster: Cluster) -> str:
+    report = cluster.run_command("bench", "resend", cluster.outcome_path)
+    if report["different"]:
+        raise RuntimeError(f"WRONG ANSWERS: {report['violations']}")
+    return f"resends: {report['same']} of {report['resent']} got their first outcome, {report['expired']} expired, {report['failed']} failed"
+
+
+def format_values(values: list[float], digit_count: int = 1) -> str:
+    return " ".join(f"{value:.{digit_count}f}" for value in values)
+
+
+def measure_restart(cluster: Cluster) -> str:
+    cluster.kill_nodes()
+    start = time.monotonic()
+    for node in cluster.nodes:
+        cluster.start_node(node)
+    write = cluster.build_command("add", HOT_KEY, 1, "--idempotency-key", "after-restart", "--timeout", "1s")
+    if not wait_until(lambda: subprocess.run(write, capture_output=True).returncode == 0, 60):
+        return "restart of all nodes: NO keyed write within 60 s"
+    write_s = time.monotonic() - start
+    is_ready = wait_until(lambda: all(node.is_serving("/readyz") for node in cluster.nodes), 60)
+    return f"restart of all nodes: a new keyed write after {write_s:.1f} s, {'all' if is_ready else 'NOT all'} ready after {time.monotonic() - start:.1f} s"
+
+
+def measure_replacement(cluster: Cluster, timeout_s: float) -> str:
+    name = cluster.run_command("shard", "show", "--key", HOT_KEY)["members"][0]["node"]
+    joiner = cluster.start_empty_node()
+    start = time.monotonic()
+    replica_counts = []
+    with run_process(cluster.build_command("node", "replace", name, joiner.url), cluster.directory / "replace.log") as process:
+
+        def has_finished() -> bool:
+            replica_counts.append(joiner.read_metric("replicas"))
+            return process.poll() is not None
+
+        wait_until(has_finished, timeout_s, interval_s=0.2)
+        outcome = {0: "done", None: "NOT FINISHED"}.get(process.returncode, "FAILED")
+    if outcome == "done":
+        cluster.nodes = [node for node in cluster.nodes if node.name != name]
+    dropped_count = sum(max(earlier - later, 0) for earlier, later in zip(replica_counts, replica_counts[1:]))
+    copy_count = joiner.read_metric('snapshots_total{direction="received"}')
+    return (
+        f"node replace: {outcome} after {time.monotonic() - start:.0f} s, {dropped_count:.0f} joins canceled, {copy_count:.0f} state copies for "
+        f"{replica_counts[-1]:.0f} replicas, {joiner.read_metric('archive_missing_bytes') / MIB:.0f} of {joiner.read_metric('archive_bytes') / MIB:.0f} MiB to fetch"
+    )
+
+
+def fill_hot_key(cluster: Cluster, reports: list[Report], key_count: int, deadline: float) -> int:
+    """Add to the hot key in closed loops until reports have about key_count Adds, or until deadline. Return their count."""
+    rate = 0.0
+    while True:
+        stored_count = sum(report["hot"]["succeeded"] for report in reports)
+        if stored_count >= key_count or time.monotonic() > deadline:
+            return stored_count
+        duration_s = min((key_count - stored_count) / rate, deadline - time.monotonic()) if rate else 0
+        reports.append(cluster.run_load(*MERCHANT, "--hot-rate", 0, "--concurrency", 1024, "--duration", f"{max(math.ceil(duration_s), 2)}s"))
+        rate = reports[-1]["hot"]["ops_per_second"]
+
+
+def run_hot_key(benchmark: Benchmark) -> list[str]:
+    """100 million keyed Adds to one key on nodes of 512 MiB; then a restart of all nodes, `node replace`, and resends."""
+    # Beyond the filters' share each Add reads the disk, so no fixed rate fits both the disk and the ten minutes.
+    # The Adds therefore run in a closed loop, and an open loop within each tenth measures the latency.
+    key_count = benchmark.scale_size(100e6)
+    probe_rate = benchmark.get_rate(10_000)
+    deadline = time.monotonic() + benchmark.options.fill_seconds
+    reports: list[Report] = []
+    p99s, fill_rates = [], []
+    with benchmark.start_cluster("--memory-limit", "512MiB", filter_bytes=benchmark.scale_size(128 * MIB)) as cluster:
+        for tenth in range(10):
+            fill_hot_key(cluster, reports, key_count * (2 * tenth + 1) // 20, deadline)
+            fill_rates.append(reports[-1]["hot"]["ops_per_second"] / 1000)
+            reports.append(cluster.run_load(*MERCHANT, "--hot-rate", probe_rate, "--duration", f"{benchmark.scale_seconds(8)}s"))
+            p99s.append(reports[-1]["hot"]["p99_ms"])
+            if time.monotonic() > deadline:
+                break
+        stored_count = fill_hot_key(cluster, reports, key_count, deadline)
+        peak_mib = max(node.read_peak_resident_kib() for node in cluster.nodes) / KIB
+        lines = [
+            f"{stored_count} Adds{'' if stored_count >= key_count else ', CUT SHORT by --fill-seconds'}: {describe_failures(*reports)}",
+            f"thousand Adds/s in the closed loop, by tenth: {format_values(fill_rates, 0)}",
+            f"p99 ms at {probe_rate}/s, by tenth: {format_values(p99s)}; last / first: {p99s[-1] / p99s[0]:.2f}",
+            f"largest node: peak RSS {peak_mib:.0f} MiB, {cluster.read_max_metric('archive_files'):.0f} files, {cluster.read_max_metric('archive_bytes') / MIB:.0f} MiB",
+        ]
+        # The figures so far are kept if a later step fails.
+        print(*lines, sep="\n", file=sys.stderr, flush=True)
+        return [*lines, measure_restart(cluster), measure_replacement(cluster, timeout_s=140), describe_resends(cluster)]
+
+
+def run_memory(benchmark: Benchmark) -> list[str]:
+    """The growth of the live heap per key and replica, while the filters fit their share and beyond it."""
+    filter_bytes = benchmark.scale_size(48 * MIB)
+    share_key_count = filter_bytes / FILTER_BYTES_PER_KEY * NODE_COUNT / REPLICA_COUNT
+    rate = benchmark.get_rate(200_000)
+    step_s = max(round(share_key_count / 6 / rate), 2)
+    deadline = time.monotonic() + benchmark.options.fill_seconds
+    key_counts, heap_sizes, reports = [], [], []
+    # With few shards, the rise and fall of their tails is small beside the filters.
+    with benchmark.start_cluster("--shards", NODE_COUNT, filter_bytes=filter_bytes) as cluster:
+        while len(reports) < 14 and time.monotonic() < deadline:
+            load = ("--rate", rate) if len(reports) < 6 else ("--rate", 0, "--concurrency", 1024)  # beyond the share, the disk sets the rate
+            reports.append(cluster.run_load(*ADDS_ONLY, *load, "--keys", 10_000, "--duration", f"{step_s}s"))
+            cluster.wait_for_merges(10)
+            key_counts.append(sum(report["write"]["succeeded"] for report in reports))
+            heap_sizes.append(sum(node.measure_heap_bytes() for node in cluster.nodes))
+            if key_counts[-1] > 3 * share_key_count:
+                break
+
+    def describe_slope(is_selected: list[bool]) -> str:
+        points = [(count * REPLICA_COUNT, size) for count, size, selected in zip(key_counts, heap_sizes, is_selected) if selected]
+        return f"{statistics.linear_regression(*zip(*points)).slope:.2f}" if len(points) > 1 else "too few samples"
+
+    return [
+        f"filters' share {filter_bytes / MIB:.1f} MiB per node, for about {share_key_count / 1e6:.2f} million keys; {describe_failures(*reports)}",
+        f"million keys: {format_values([count / 1e6 for count in key_counts], 2)}",
+        f"mean live heap per node, MiB: {format_values([size / NODE_COUNT / MIB for size in heap_sizes])}",
+        f"bytes per key and replica within the share: {describe_slope([count < 0.9 * share_key_count for count in key_counts])}",
+        f"bytes per key and replica beyond the share: {describe_slope([count > 1.1 * share_key_count for count in key_counts])}",
+    ]
+
+
+def run_cpu(benchmark: Benchmark) -> list[str]:
+    """The servers' CPU time per keyed Add with all filters in memory, in runs that alternate with those of --baseline."""
+    rate = benchmark.get_rate(150_000)
+    binaries = {"baseline": benchmark.options.baseline, "binary": benchmark.options.binary}
+    reports: dict[str, list[Report]] = {label: [] for label, binary in binaries.items() if binary}
+    for _ in range(RUN_COUNT):
+        for label, runs in reports.items():
+            # With few shards, each merges its files twice in a run.
+            with benchmark.start_cluster("--shards", 2 * NODE_COUNT, binary=binaries[label]) as cluster:
+                runs.append(cluster.run_load(*ADDS_ONLY, "--rate", rate, "--duration", f"{benchmark.scale_seconds(80)}s"))
+    costs = {label: [1e6 * run["cpu_cores"] / run["ops_per_second"] for run in runs] for label, runs in reports.items()}
+    lines = [
+        f"{label}: CPU us per write at {rate}/s: {format_values(costs[label], 2)}; p99 ms: {format_values([run['write']['p99_ms'] for run in runs])}; {describe_failures(*runs)}"
+        for label, runs in reports.items()
+    ]
+    if benchmark.options.baseline:
+        lines.append(f"ratio of the medians: {statistics.median(costs['binary']) / statistics.median(costs['baseline']):.3f}")
+    return lines
+
+
+def run_cold(benchmark: Benchmark) -> list[str]:
+    """The merchant at 5,000 Adds/s after 10 million keys, with all filters in memory, and with a share for a tenth of the keys."""
+    key_count = benchmark.scale_size(10e6)
+    hot_rate = benchmark.get_rate(5000)
+    lines, median_p99s = [], []
+    for label, filter_bytes in ("all filters", 0), ("a tenth", round(key_count / 10 * FILTER_BYTES_PER_KEY)):
+        with benchmark.start_cluster(filter_bytes=filter_bytes) as cluster:
+            stored_count = fill_hot_key(cluster, [], key_count, time.monotonic() + benchmark.options.fill_seconds / 2)
+            is_merged = cluster.wait_for_merges(30)
+            filter_mib = [cluster.read_max_metric(series) / MIB for series in ("archive_filter_bytes", "archive_all_filter_bytes")]
+            runs = []
+            for _ in range(RUN_COUNT):
+                cluster.drop_page_cache()
+                runs.append(cluster.run_load(*MERCHANT, "--hot-rate", hot_rate, "--duration", f"{benchmark.scale_seconds(20)}s"))
+        p99s = [run["hot"]["p99_ms"] for run in runs]
+        median_p99s.append(statistics.median(p99s))
+        lines += [
+            f"{label}: {stored_count} keys{'' if is_merged else ', STILL MERGING'}; filters in memory and in all, MiB: {format_values(filter_mib, 2)}; {describe_failures(*runs)}",
+            f"  Adds/s: {format_values([run['hot']['ops_per_second'] for run in runs], 0)}; p99 ms: {format_values(p99s, 2)}; server cores: "
+            f"{format_values([run['cpu_cores'] for run in runs], 2)}; reads per Add: {format_values([run['archive_reads'] / run['hot']['succeeded'] for run in runs], 2)}",
+        ]
+    return [*lines, f"ratio of the median p99s: {median_p99s[1] / median_p99s[0]:.2f}"]
+
+
+def run_month(benchmark: Benchmark) -> list[str]:
+    """A month of `wallet` at a third of the target's peak. Each shard's writes, tail, files and share of the filters are a 64th of the real ones."""
+    shrink_factor = 64
+    day_count, period_count = 30, 10
+    real_replica_count = 48
+    real_writes_per_s = 150_000 / 3 / 2400  # of one shard
+    write_count = benchmark.scale_size(real_writes_per_s * DAY_S * day_count * NODE_COUNT / shrink_factor)
+    write_rate = benchmark.get_rate(12_000)
+    period_s = max(round(write_count / write_rate / period_count), 1)
+    flags = ["--shards", NODE_COUNT, "--archive-tail-size", MIB // shrink_factor, "--archive-file-size", 16 * MIB // shrink_factor]
+    if benchmark.options.retention_days:
+        flags += ["--idempotency-retention", f"{benchmark.options.retention_days * period_s * period_count / day_count}s"]
+    windows = [flag for index in range(period_count) for flag in ("--window", f"{index * period_s}-{(index + 1) * period_s}")]
+    samples: dict[str, list[float]] = {"memory_live_bytes": [], "archive_filter_bytes": [], "archive_files": [], "archive_bytes": []}
+    filter_bytes = benchmark.scale_size(1024 * MIB / real_replica_count * REPLICA_COUNT / shrink_factor)
+    with benchmark.start_cluster(*flags, filter_bytes=filter_bytes) as cluster:
+
+        def sample_nodes(second: int) -> None:
+            if second % period_s == 0:
+                for series, values in samples.items():
+                    values.append(statistics.mean(node.read_metric(series) for node in cluster.nodes))
+
+        report = cluster.run_load(
+            "--rate", 5 * write_rate, "--keys", 100_000, "--duration", f"{period_count * period_s}s",
+            *windows, on_second=sample_nodes,
+        )
+        resends = describe_resends(cluster)
+    bytes_per_key = samples["archive_bytes"][-1] * NODE_COUNT / REPLICA_COUNT / report["write"]["succeeded"]
+    daily_gb = bytes_per_key * real_writes_per_s * real_replica_count * DAY_S / 1e9
+    return [
+        f"{report['write']['succeeded']} keyed writes at {write_rate}/s: {describe_failures(report)}. Means per node of {REPLICA_COUNT} replicas, every 3 days:",
+        f"live heap MiB: {format_values([size / MIB for size in samples['memory_live_bytes']])}",
+        f"of which filters: {format_values([size / MIB for size in samples['archive_filter_bytes']], 2)}",
+        f"files: {format_values(samples['archive_files'], 0)}",
+        f"archive MiB: {format_values([size / MIB for size in samples['archive_bytes']])}",
+        f"write p99 ms: {format_values([window['write']['p99_ms'] for window in report['windows']])}",
+        f"read p99 ms: {format_values([window['read']['p99_ms'] for window in report['windows']])}",
+        f"{report['archive_reads'] / report['write']['succeeded']:.2f} archive reads per write",
+        f"{bytes_per_key:.1f} bytes per written key and replica remain, so a real node of {real_replica_count} replicas grows by a mean of {daily_gb:.2f} GB per day",
+        resends,
+    ]
+
+
+CASES = {"hot-key": run_hot_key, "memory": run_memory, "cpu": run_cpu, "cold": run_cold, "month": run_month}
+
+
+def main() -> None:
+    epilog = "\n".join(f"{name}: {run_case.__doc__}" for name, run_case in CASES.items())
+    parser = argparse.ArgumentParser(description=__doc__, epilog=epilog, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("case", choices=CASES)
+    parser.add_argument("binary", help="the wqkv of the nodes")
+    parser.add_argument("--generator", help="the wqkv that sends the load, if binary is an earlier release")
+    parser.add_argument("--baseline", help="cpu: the wqkv to compare with")
+    parser.add_argument("--rate", type=float, help="keyed writes per second, in place of the case's default")
+    parser.add_argument("--fill-seconds", type=float, default=420, help="hot-key, memory, cold: the time after which no further keys are added")
+    parser.add_argument("--retention-days", type=float, help="month: a finite idempotency_retention, in its days")
+    parser.add_argument("--scale", type=float, default=1, help="fraction of the full size, such as 0.01 for a rehearsal")
+    parser.add_argument("--dev-flags", default="", help="further flags of `wqkv dev`")
+    parser.add_argument("--base-port", type=int, default=7400, help="the first of eight ports")
+    options = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # stops the cluster, and removes its data
+    print(*CASES[options.case](Benchmark(options)), sep="\n")
+
+
+if __name__ == "__main__":
+    main()
