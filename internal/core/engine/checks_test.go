@@ -597,3 +597,36 @@ func TestArchivedWriteIsAnsweredUnderReadOnly(t *testing.T) {
 	c.expectRefusal(c.submitByKey(1, c.buildKeyedIncrement("new")), command.StatusUnavailable, command.RefusalReadOnly)
 	c.resend(1, write)
 }
+
+func TestNewWriteReadsAtMostFourFilesWithMostFiltersOnDisk(t *testing.T) {
+	t.Parallel()
+	const filterBytes, tailRecordCount = 16 << 10, 700
+	c := startCheckCluster(t, func(options *engine.Options) {
+		options.Archive.FilterBytes = filterBytes
+		options.Archive.MergedFileBytes = 128 << 10
+	})
+	countReads := func() (readCount uint64) {
+		for _, id := range allNodes {
+			readCount += c.getLookups(id).DiskReads
+		}
+		return readCount
+	}
+	var maxReadCount uint64
+	for tail := range 45 {
+		for index := range tailRecordCount {
+			c.submitByKey(1, c.buildKeyedIncrement(fmt.Sprint(tail, "/", index)))
+		}
+		c.Advance(100 * stepInterval)
+		c.WaitUntil("the filters have loaded", func() bool { return c.getLookups(1).LoadingFilterBytes == 0 })
+		before := countReads()
+		c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement(fmt.Sprint(tail))), command.StatusOK)
+		status := c.getLookups(1)
+		maxReadCount = max(maxReadCount, countReads()-before)
+		if maxReadCount > archive.MaxOldRuns || status.FilterBytes > filterBytes {
+			t.Fatalf("after %d tails a new write read %d files, and the leader has %+v", tail+1, maxReadCount, status)
+		}
+	}
+	if status := c.getLookups(1); maxReadCount == 0 || status.AllFilterBytes < 5*filterBytes {
+		t.Fatalf("the leader has %+v, expected most filters to be on disk", status)
+	}
+}

@@ -13,7 +13,7 @@ import (
 )
 
 // BenchmarkCheck measures new writes whose filters are all in memory. One shard has runs of one tail each.
-// The eight shards that a node leads have merged runs too, and their 70 MB of filters exceed the CPU's caches.
+// The eight shards that a node leads have merged runs too, and their 60 MB of filters exceed the CPU's caches.
 func BenchmarkCheck(b *testing.B) {
 	const tailRecordCount = 24_000
 	for _, layout := range []struct{ shardCount, mergedCount, tailCount int }{{1, 0, 12}, {1, 0, 30}, {8, 8, 8}} {

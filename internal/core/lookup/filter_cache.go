@@ -44,9 +44,11 @@ type shardFilters struct {
 	retryAt      time.Duration
 }
 
-// getFilterBytes is an upper bound of the filter's size in memory.
+// getFilterBytes is an upper bound of the filter's size in memory. Whole pages would overstate that of a small file,
+// and the young runs of a node with many shards would no longer fit their shares.
 func getFilterBytes(file *archive.Descriptor) int64 {
-	return file.GetFileBytes() - file.GetFilterOffset()
+	const maxBytesPerRecord, maxFixedBytes = 3, 384
+	return min(file.GetFileBytes()-file.GetFilterOffset(), maxBytesPerRecord*int64(file.RecordCount)+maxFixedBytes)
 }
 
 // findShard returns nil for a shard that has never had a file on this node.

@@ -23,7 +23,7 @@ func (h *host) expectReads(shard quorum.ShardID, expected int) {
 }
 
 func TestShardKeepsItsNewestFilters(t *testing.T) {
-	h := newHost(t, 3*pageBytes)
+	h := newHost(t, 3*smallFilterBytes)
 	h.addSmallFiles(1, 2)
 	h.expectReads(1, 0)
 	h.addSmallFiles(1, 3)
@@ -36,7 +36,7 @@ func TestShardKeepsItsNewestFilters(t *testing.T) {
 }
 
 func TestShardsDivideWhatOthersLeaveOfTheirShares(t *testing.T) {
-	h := newHost(t, 14*pageBytes)
+	h := newHost(t, 14*smallFilterBytes)
 	h.shares = map[quorum.ShardID]int64{1: 3, 2: 1, 3: 4}
 	h.addSmallFiles(1, 20)
 	h.expectReads(1, 6)
@@ -51,7 +51,7 @@ func TestShardsDivideWhatOthersLeaveOfTheirShares(t *testing.T) {
 }
 
 func TestFiltersNeverExceedTheLimit(t *testing.T) {
-	const limitBytes = 40 * pageBytes
+	const limitBytes = 160 << 10
 	h := newHost(t, limitBytes)
 	status := h.GetStatus()
 	for range 150 {
@@ -72,8 +72,19 @@ func TestFiltersNeverExceedTheLimit(t *testing.T) {
 	}
 }
 
+func TestFilterIsNoLargerThanItCounts(t *testing.T) {
+	for recordCount := 1; recordCount < 30_000; recordCount += 1 + recordCount/50 {
+		h := newHost(t, 1<<20)
+		h.addFile(1, recordCount)
+		h.runJobs()
+		if status := h.GetStatus(); status.FilterBytes == 0 || status.FilterBytes > status.AllFilterBytes {
+			t.Errorf("the filter of %d records has %d bytes, and counts %d", recordCount, status.FilterBytes, status.AllFilterBytes)
+		}
+	}
+}
+
 func TestFilterWithoutAGoodCopyBlocksNoOther(t *testing.T) {
-	h := newHost(t, 100*pageBytes)
+	h := newHost(t, 100*smallFilterBytes)
 	for range 10 {
 		h.addFile(1, 10)
 	}
@@ -90,7 +101,7 @@ func TestFilterWithoutAGoodCopyBlocksNoOther(t *testing.T) {
 }
 
 func TestCheckWithoutAReadAllocatesNothing(t *testing.T) {
-	h := newHost(t, 100*pageBytes)
+	h := newHost(t, 100*smallFilterBytes)
 	h.addSmallFiles(1, 16)
 	query := h.buildQuery(1, 7)
 	allocationCount := testing.AllocsPerRun(100, func() {

@@ -19,8 +19,8 @@ import (
 
 const (
 	self quorum.NodeID = 1
-	// pageBytes is what the filter of a small file counts.
-	pageBytes = 4096
+	// smallFilterBytes is what the filter of a file of addSmallFiles counts.
+	smallFilterBytes = 684
 )
 
 // host has one node's disk. Its peers never answer. The engine's tests have whole clusters.
