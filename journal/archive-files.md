@@ -117,6 +117,6 @@ The amplifications are computed, for the year's shard, without the young tiers.
 
 Still open:
 
-- **A backup that copies every new file copies 3 to 9 times the new bytes,** because merged files have new names. Reading only the records that are later than the base's would store each once.
+- **A backup that copies every new file copies 3 to 9 times the new bytes,** because merged files have new names. Reading only the records that are later than the base's would store each once; [archive-backups.md](archive-backups.md) says why that was not built.
 - The second read of a partial merge step is not in the costs above. It adds the inputs' bytes in reads, and at most the 210 ns of a build per record, on one replica.
 - `storage.Archive` reads with direct I/O, like every other file, so there is no page cache to be cold, and each read opens its file, which is [a third of its CPU time](disk-limit-and-forecast.md#reads-open-their-file).

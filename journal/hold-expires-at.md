@@ -72,7 +72,7 @@ Making holds wait for a number of readings was the alternative, but no number fi
 
 On real processes, holds of `ef65440` kept their deadline through a rolling upgrade, a power loss, backups of formats 4 and 5 by both releases' commands, and two restores in a row.
 Holds of `8f30b3f` and `6a4e5e2` kept it through an upgrade with downtime, and through a restore.
-Only the `restore` command of `ef65440` admitted a late `Capture`, as documented.
+Only the `restore` command of `ef65440` admitted a late `Capture`. The nodes now [refuse it](archive-backups.md#the-commands-of-ef65440).
 
 ## What remains
 

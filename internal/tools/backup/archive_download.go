@@ -75,6 +75,17 @@ type fileFailure struct {
 	err error
 }
 
+func (f fileFailure) hasSilentNode() bool { return f.refusalCount < f.nodeCount }
+
+func (f fileFailure) buildError() error {
+	if f.hasSilentNode() {
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("download archive file %s of shard %d: %w", f.Name, f.shard, f.err))
+	}
+	// A node's code would select the exit code, so f.err is not wrapped.
+	return fmt.Errorf("no replica of shard %d has a good copy of archive file %s; see `wqkv status`. "+
+		"With --salvage, the backup omits such files and treats their idempotency keys as forgotten: %s", f.shard, f.Name, f.err.Error())
+}
+
 // archiveDownload collects the archive files of one backup, through all its snapshots.
 type archiveDownload struct {
 	*Source
@@ -111,7 +122,8 @@ func (d *archiveDownload) runAttempts(attempt func() error) error {
 	}
 }
 
-// obtainFiles stores files in the staging directory. Only a salvage continues without some, which it returns.
+// obtainFiles stores files in the staging directory. Only a salvage continues without those that every node
+// has refused, and returns their names.
 func (d *archiveDownload) obtainFiles(ctx context.Context, files []archiveFile) (lost []archive.Name, err error) {
 	if len(files) == 0 {
 		return nil, nil
@@ -125,11 +137,16 @@ func (d *archiveDownload) obtainFiles(ctx context.Context, files []archiveFile) 
 	if err != nil {
 		return nil, err
 	}
-	if index := slices.IndexFunc(failures, d.mayBeMerged); index >= 0 {
+	mergedIndex := slices.IndexFunc(failures, d.mayBeMerged)
+	silentIndex := slices.IndexFunc(failures, fileFailure.hasSilentNode)
+	switch {
+	case mergedIndex >= 0:
 		d.catalogCount++
-		err = fmt.Errorf("%w, so repeat the command: %w", errOutdatedCatalog, failures[index].err)
-	} else if len(failures) > 0 && d.salvage == nil {
-		err = describeLostFile(failures[0])
+		err = fmt.Errorf("%w, so repeat the command: %s", errOutdatedCatalog, failures[mergedIndex].err.Error())
+	case silentIndex >= 0:
+		err = failures[silentIndex].buildError()
+	case len(failures) > 0 && d.salvage == nil:
+		err = failures[0].buildError()
 	}
 	for _, failure := range failures {
 		d.wasMissing[failure.Name] = true
@@ -140,14 +157,6 @@ func (d *archiveDownload) obtainFiles(ctx context.Context, files []archiveFile) 
 
 func (d *archiveDownload) mayBeMerged(failure fileFailure) bool {
 	return failure.refusalCount > 0 && !d.wasMissing[failure.Name]
-}
-
-func describeLostFile(failure fileFailure) error {
-	if failure.refusalCount < failure.nodeCount {
-		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("download archive file %s of shard %d: %w", failure.Name, failure.shard, failure.err))
-	}
-	return fmt.Errorf("no replica of shard %d has a good copy of archive file %s; see `wqkv status`. "+
-		"With --salvage, the backup omits such files and treats their idempotency keys as forgotten: %w", failure.shard, failure.Name, failure.err)
 }
 
 // retryFiles returns the files that further passes are unlikely to obtain.
@@ -165,15 +174,15 @@ func (d *archiveDownload) retryFiles(ctx context.Context, files []archiveFile) (
 		if slices.ContainsFunc(failures, d.mayBeMerged) {
 			timeout = min(timeout, keeperTimeout)
 		}
-		hasSilentNode := slices.ContainsFunc(failures, func(failure fileFailure) bool { return failure.refusalCount < failure.nodeCount })
-		if !hasSilentNode || time.Since(progressAt) > timeout {
+		silentIndex := slices.IndexFunc(failures, fileFailure.hasSilentNode)
+		if silentIndex < 0 || time.Since(progressAt) > timeout {
 			return failures, nil
 		}
 		files = nil
 		for _, failure := range failures {
 			files = append(files, failure.archiveFile)
 		}
-		d.NoteRetry(progressAt, describeLostFile(failures[0]))
+		d.NoteRetry(progressAt, failures[silentIndex].buildError())
 		timeutil.Sleep(ctx, bulk.ComputeBackoff(passIndex)) // runPass checks ctx
 	}
 }

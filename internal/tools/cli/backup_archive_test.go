@@ -19,6 +19,7 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/network/transport"
 	"bunting.example/wqkv/internal/tools/backup"
 	"bunting.example/wqkv/internal/tools/devcluster"
 	"bunting.example/wqkv/internal/tools/devcluster/clustertest"
@@ -199,6 +200,20 @@ func TestArchiveDownloadSurvivesFaults(t *testing.T) {
 		}), t.TempDir())
 	})
 
+	t.Run("salvage omits no file that a silent node may have", func(t *testing.T) {
+		source := c.buildSource(t, func(response *http.Response) {
+			if isArchiveResponse(response) {
+				cutBody(response, 0)
+			}
+		})
+		_, err := source.PrepareSalvage(t.Context(), transport.Dialer{}, nil)
+		failOnError(t, err)
+		source.RetryTimeout = 0
+		if _, err := backup.Create(t.Context(), source, t.TempDir(), ignoreProgress); connect.CodeOf(err) != connect.CodeUnavailable {
+			t.Errorf("the salvage returned %v, expected unavailable", err)
+		}
+	})
+
 	t.Run("interruption", func(t *testing.T) {
 		directory := t.TempDir()
 		ctx, cancel := context.WithCancel(t.Context())
@@ -252,16 +267,22 @@ func TestArchiveDownloadSurvivesFaults(t *testing.T) {
 
 func TestFileWithoutGoodCopyIsNeverSilentlyOmitted(t *testing.T) {
 	c := startArchivingCluster(t)
-	// No check reads a file, so the nodes notice no damage, and repair none.
-	name := filepath.Base(listArchivePaths(t, c.nodes[0])[0])
+	paths := listArchivePaths(t, c.nodes[0])
 	for _, node := range c.nodes[1:] {
-		flipBit(t, filepath.Join(node.DataDirectory, "archive", name))
+		flipBit(t, filepath.Join(node.DataDirectory, "archive", filepath.Base(paths[0])))
 	}
 	directory := filepath.Join(t.TempDir(), "backup")
 	runCommand(t, exitSuccess, "backup", directory, "--max-pause", "0s")
 	runCommand(t, exitSuccess, "restore", directory, "--dry-run")
 
-	flipBit(t, filepath.Join(c.nodes[0].DataDirectory, "archive", name))
+	name := filepath.Base(paths[1])
+	failOnError(t, os.Remove(paths[1]))
+	for _, node := range c.nodes[1:] {
+		flipBit(t, filepath.Join(node.DataDirectory, "archive", name))
+	}
+	if runJSONCommand[archiveOutput](t, exitSuccess, "backup", t.TempDir(), "--salvage", "--base", directory).Archive.LostFiles != nil {
+		t.Error("the salvage has omitted a file that its base has")
+	}
 	failOnError(t, os.RemoveAll(directory))
 	requireSubstring(t, runCommand(t, exitFailure, "backup", directory).stderr, "has a good copy of archive file "+name[len("1-"):])
 	requireSubstring(t, runCommand(t, exitSuccess, "backup", directory, "--salvage").stderr, "no good copy of 1 archive files")
