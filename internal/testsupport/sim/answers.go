@@ -39,7 +39,12 @@ func (c *cluster) handleAnswer(responder *process, answered *attempt, result *co
 	case result.Status == command.StatusReused && hasOtherArguments(&subject.command):
 	case result.Status == command.StatusReused:
 		failf("%s reports that request %v was reused", responder.name, subject.command.RequestID)
-	case result.Status == command.StatusUnknown || result.Status == command.StatusExpired:
+	case result.Status == command.StatusExpired:
+		subject.key.shard.checkExpiredAnswer(subject)
+	case result.Status == command.StatusUnknown:
+	case result.Status == command.StatusInvalid && subject.command.HasIdempotencyKey():
+		c.count("undated write refused")
+		subject.addAttemptBalance(-1)
 	case !result.Status.IsDefinite():
 		subject.addAttemptBalance(-1)
 	default:

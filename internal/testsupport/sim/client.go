@@ -23,6 +23,8 @@ type workload struct {
 	areClientsStopped   bool
 	routerWorkload
 	paymentWorkload
+	identityWorkload
+	backupWorkload
 }
 
 type key struct {
@@ -45,11 +47,11 @@ func (k *key) applyWrite(request *command.Command, version uint64) outcome {
 
 // operation is one read, or one write with all its retries.
 type operation struct {
-	// dated is nil unless the write has first_sent_at.
-	dated   *datedWrite
 	key     *key
 	command command.Command
 	body    []byte
+	// resentBody, if set, replaces body in the attempts that pass no router. It differs in first_sent_at.
+	resentBody []byte
 
 	// The timestamps are zero until the event.
 	invokedAt, committedAt, answeredAt int64
@@ -72,6 +74,8 @@ type operation struct {
 type attempt struct {
 	client    engine.ClientID
 	operation *operation
+	// body is nil to send that of operation.
+	body []byte
 	// oldestState is the index in key.states of the last state committed before the Submit.
 	oldestState int
 	onAnswer    func(*command.Result)
@@ -82,6 +86,11 @@ type attempt struct {
 func (c *cluster) takeTimestamp() int64 {
 	c.lastTimestamp++
 	return c.lastTimestamp
+}
+
+// buildEmptyKey returns the target of a command that names only the shard.
+func (o *shardOracle) buildEmptyKey() *key {
+	return &key{hash: command.HashKey(nil), shard: o, states: []keymodel.State{{}}}
 }
 
 // addKey creates a key in the given data shard.
@@ -97,6 +106,7 @@ func (c *cluster) addKey(shard *shardOracle) *key {
 
 func (c *cluster) startClients() {
 	c.writes = map[command.RequestID]*operation{}
+	c.retainedWrites = map[command.RequestID]*retainedWrite{}
 	for index := range c.keyCount {
 		c.addKey(c.shards[1+index%c.dataShardCount])
 	}
@@ -150,15 +160,18 @@ func (c *cluster) readClientClockMs() int64 {
 	return startUnixMs + c.now.Milliseconds() + c.clientClockOffsetMs
 }
 
+// newOperation gives a write its identity. If request has FlagIdempotencyKey, that is a key with first_sent_at.
 func (c *cluster) newOperation(target *key, request command.Command) *operation {
 	created := &operation{key: target, command: request, invokedAt: c.takeTimestamp()}
 	created.command.Key = target.name
 	if request.Kind.IsWrite() {
 		created.command.RequestID = command.BuildRequestID(c.readClientClockMs(), 0, uint64(len(c.operations)))
-		if c.paymentInterval > 0 && c.drawPercent(25) {
-			requireNoError("set an idempotency key", created.command.SetIdempotencyKey(created.command.RequestID.String()))
+		if request.HasIdempotencyKey() {
+			c.setIdempotencyKey(&created.command, true)
+		} else {
+			c.drawIdentity(&created.command, target)
 		}
-		c.maybeDateWrite(created)
+		c.trackIdentity(created)
 		c.writes[created.command.RequestID] = created
 	}
 	created.body = created.command.AppendTo(nil)
@@ -168,7 +181,7 @@ func (c *cluster) newOperation(target *key, request command.Command) *operation 
 
 func (c *cluster) sendAttempt(sent *operation, receiver *node, onAnswer func(*command.Result)) {
 	if receiver.process != nil {
-		receiver.process.submit(&attempt{operation: sent, onAnswer: onAnswer})
+		receiver.process.submit(&attempt{operation: sent, body: sent.resentBody, onAnswer: onAnswer})
 	}
 }
 

@@ -54,6 +54,7 @@ func newCluster(seed uint64, trace io.Writer) *cluster {
 // start does what `wqkv init` does. A slow node may not have flushed its replicas when it returns.
 func (c *cluster) start(s scenario) {
 	c.scenario = s
+	c.minRetention = s.settings.GetIdempotencyRetention()
 	c.tracef("scenario %+v", s)
 	var initial []placement.Node
 	for index := range s.nodeCount {

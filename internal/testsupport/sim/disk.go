@@ -18,6 +18,9 @@ var errStateCopySendFailed = errors.New("state copy send failed")
 type diskState struct {
 	// diskOperations are in flight. Each takes effect at its end, or in part at a crash.
 	diskOperations []*diskOperation
+	archive        observedDisk
+	// archiveTaskCount counts the archive's disk steps that have started and not completed.
+	archiveTaskCount int
 	// batch is what WriteBatch received in this iteration.
 	batch         []byte
 	batchSequence uint64

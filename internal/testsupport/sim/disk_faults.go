@@ -19,6 +19,8 @@ type damageState struct {
 	recovered nodeSet
 	// hasSecondMachine lowers the limit to a minority or R votes too: more replaced processes answer reads among themselves.
 	hasSecondMachine bool
+	// twinnedNodes have had a second machine.
+	twinnedNodes nodeSet
 	// hasLastingStall keeps cutPowerAndStallDisk from ending its own stall by another reboot.
 	hasLastingStall bool
 	// nextTrustAt lets a trust command take effect before the next one replaces it.
@@ -111,6 +113,9 @@ func (c *cluster) admitSecondMachine(n *node) bool {
 	c.hasSecondMachine = true
 	isAdmitted := c.admitDamage(n, true)
 	c.hasSecondMachine = hadSecondMachine || isAdmitted
+	if isAdmitted {
+		c.twinnedNodes |= n.bit
+	}
 	return isAdmitted
 }
 
@@ -240,7 +245,7 @@ func (c *cluster) corruptDisk() {
 		c.count("disks corrupted")
 		victim.isCorrupted = true
 		for range 1 + c.random.IntN(3) {
-			c.tracef("%s corrupts %s", victim.name, victim.fs.Corrupt(c.random.Uint64()))
+			c.tracef("%s corrupts %s", victim.name, victim.fs.CorruptMatching(func(path string) bool { return !isArchivePath(path) }, c.random.Uint64()))
 		}
 	}
 	c.scheduleRestart(victim)

@@ -101,10 +101,8 @@ func (c *cluster) rebootBesideStalledDisk(rebootsStalledNode bool) {
 	})
 }
 
-// raiseProtocolVersion gives the new map to one node, from which it spreads.
 func (c *cluster) raiseProtocolVersion() {
 	if !c.clusterMap.Supports(protocol.Latest) {
-		c.clusterMap = c.clusterMap.RaiseProtocolVersion(protocol.Latest)
-		c.drawVictim().adoptMap(c.clusterMap)
+		c.spreadMap(c.clusterMap.RaiseProtocolVersion(protocol.Latest))
 	}
 }

@@ -64,6 +64,7 @@ type faultState struct {
 	maxClockOffsetMs int64
 	hasClockJumped   bool
 	damageState
+	archiveFaultState
 }
 
 func (c *cluster) runFaultPhase() {
@@ -227,7 +228,7 @@ func (c *cluster) injectResourceLimit() {
 	}
 }
 
-// changeMap adds the spare node or drains a node, and gives the map to one node, from which it spreads.
+// changeMap adds the spare node or drains a node.
 func (c *cluster) changeMap() {
 	var next *placement.Map
 	var err error
@@ -238,7 +239,12 @@ func (c *cluster) changeMap() {
 	}
 	if err == nil { // a drain is refused if too few nodes would remain
 		c.count("maps published")
-		c.clusterMap = next
-		c.drawVictim().adoptMap(next)
+		c.spreadMap(next)
 	}
+}
+
+// spreadMap gives the map to one node, from which it spreads.
+func (c *cluster) spreadMap(next *placement.Map) {
+	c.clusterMap = next
+	c.drawVictim().adoptMap(next)
 }

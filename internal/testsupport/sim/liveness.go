@@ -42,7 +42,14 @@ func (c *cluster) runQuorumPhase() {
 	isolate(1)
 	defer isolate(-1)
 	// A key with an unsettled write needs a write quorum, so the check uses a new one.
-	isDone := c.startLivenessCheck(c.addKey(shard), kind, core)
+	target := c.addKey(shard)
+	isKeyed := kind == quorum.Write && c.hasTinyArchive && shard.canCheckKeys(core)
+	var isDone *bool
+	if isKeyed {
+		isDone = c.startKeyedLivenessCheck(target, core)
+	} else {
+		isDone = c.startLivenessCheck(target, kind, core)
+	}
 	c.runUntil(progressTimeout, func() string {
 		c.overrideIfAsked(shard, kind, core)
 		switch {
@@ -50,6 +57,8 @@ func (c *cluster) runQuorumPhase() {
 			c.count("progress with only a " + name + " quorum")
 		case !c.hasLiveQuorums(shard, kind, core):
 			c.count("quorum phase ended: a new table needs an isolated node")
+		case isKeyed && !shard.canCheckKeys(core):
+			c.count("quorum phase ended: a new file is only on isolated nodes")
 		default:
 			return fmt.Sprintf("the %s quorum %v of shard %d completes no %s", name, c.describeNodes(core), shard.id, name)
 		}
@@ -92,6 +101,17 @@ var livenessCommands = [...]command.Command{
 // startLivenessCheck sends operations to the receivers until one has a definite answer or the caller sets isDone.
 // A node gets the next only after it has answered the last, so the check adds no backlog, and an unanswered operation fails it.
 func (c *cluster) startLivenessCheck(target *key, kind quorum.Kind, receivers nodeSet) (isDone *bool) {
+	return c.repeatUntilDefinite(target, livenessCommands[kind], receivers)
+}
+
+// startKeyedLivenessCheck is like startLivenessCheck for writes that need a check of the archive.
+func (c *cluster) startKeyedLivenessCheck(target *key, receivers nodeSet) (isDone *bool) {
+	request := livenessCommands[quorum.Write]
+	request.Flags |= command.FlagIdempotencyKey
+	return c.repeatUntilDefinite(target, request, receivers)
+}
+
+func (c *cluster) repeatUntilDefinite(target *key, request command.Command, receivers nodeSet) (isDone *bool) {
 	isDone = new(bool)
 	var awaited nodeSet
 	var send func()
@@ -100,9 +120,9 @@ func (c *cluster) startLivenessCheck(target *key, kind quorum.Kind, receivers no
 			return
 		}
 		for _, n := range c.nodes {
-			if (receivers &^ awaited).has(n) && (kind == quorum.Read || n.process.replicas[target.shard.id].IsLeader) {
+			if (receivers &^ awaited).has(n) && (request.Kind.IsRead() || n.process.replicas[target.shard.id].IsLeader) {
 				awaited |= n.bit
-				c.sendAttempt(c.newOperation(target, livenessCommands[kind]), n, func(result *command.Result) {
+				c.sendAttempt(c.newOperation(target, request), n, func(result *command.Result) {
 					awaited, *isDone = awaited&^n.bit, *isDone || result.Status.IsDefinite()
 				})
 			}
@@ -138,6 +158,9 @@ func (c *cluster) runConvergencePhase() {
 			return unfinished
 		}
 		if unfinished := c.findUnfinishedUpgrade(); unfinished != "" {
+			return unfinished
+		}
+		if unfinished := c.findArchiveObstacle(); unfinished != "" {
 			return unfinished
 		}
 		if c.now-c.lastMessageAt < idleDuration {
@@ -180,6 +203,9 @@ func (p *process) findLeak() string {
 	}
 	if count := p.engine.GetStatus().PendingRequests; count != 0 {
 		return fmt.Sprintf("%s counts %d pending requests, expected 0", p.name, count)
+	}
+	if count := p.engine.GetStatus().Lookups.PendingChecks; count != 0 {
+		return fmt.Sprintf("%s counts %d pending checks, expected 0", p.name, count)
 	}
 	stored, err := p.store.ListCheckpoints()
 	requireNoError("list the checkpoints", err)

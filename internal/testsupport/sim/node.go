@@ -27,6 +27,10 @@ type node struct {
 	pauseCount           int
 	clockOffsetMs        int64
 	sendDelay, diskDelay time.Duration
+	// archiveDelay slows all archive jobs and fetches, and backgroundDelay the jobs for which no request waits.
+	archiveDelay, backgroundDelay time.Duration
+	// refusesSaves stands for a disk below min-free-disk, which still has room for the log.
+	refusesSaves bool
 	tailFaults
 	// image is an earlier state of the disk, for rollbacks.
 	image *memfs.FS
@@ -78,6 +82,10 @@ func (n *node) startProcess() error {
 		return err
 	}
 	store.SetMarker(n.marker)
+	archiveStore, err := storage.OpenArchive(storage.Options{Directory: "/data", FS: n.fs})
+	if err != nil {
+		return err
+	}
 	encodedMap, err := store.LoadClusterMap()
 	if err != nil {
 		return err
@@ -98,7 +106,12 @@ func (n *node) startProcess() error {
 	}
 	p := &process{node: n, store: store, bootID: bootID, startedAt: c.now, wakeAt: c.now, replicas: make([]observedReplica, c.dataShardCount+1)}
 	p.isVerified = restored.Report.Verified
-	p.engine = engine.New(engine.Config{Self: n.id, BootID: p.bootID, Secret: [16]byte{byte(p.bootID)}, Options: c.options}, p, restored, p.readClock())
+	p.archive = observedDisk{archiveStore, p}
+	p.options = c.options
+	if c.variesArchiveOptions {
+		p.options.Archive = c.drawArchiveOptions()
+	}
+	p.engine = engine.New(engine.Config{Self: n.id, BootID: p.bootID, Secret: [16]byte{byte(p.bootID)}, Options: p.options}, p, restored, p.readClock())
 	n.process, p.commitIndexesAtBoot = p, make([]uint64, len(p.replicas))
 	for id, shard := range c.shards {
 		p.commitIndexesAtBoot[id] = shard.getLastCommitted().position.Index

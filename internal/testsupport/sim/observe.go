@@ -38,6 +38,7 @@ func (p *process) observeReplica(oracle *shardOracle, source *shard.Shard, state
 	if state.Last.Index == 0 {
 		if previous.last != nil {
 			c.count("replica removed")
+			oracle.removePins(func(held pin) bool { return held.keeper == p })
 		}
 		return
 	}
@@ -62,6 +63,7 @@ func (p *process) observeReplica(oracle *shardOracle, source *shard.Shard, state
 	if state.Committed != previous.Committed {
 		oracle.recordCommit(p, state)
 	}
+	oracle.chargeAppendedWrites()
 	// OpenView would finish a pending job, and so hide it from the inputs that follow.
 	if state.HasPendingJob {
 		if previous.HasPendingJob && state.Last != previous.Last {

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -60,6 +61,11 @@ type shardOracle struct {
 	expiredIDs map[command.RequestID]bool
 	snapshotHistory
 	clockHistory
+	archiveHistory
+	outcomeHistory
+	backupHistory
+	// appendedWrites have new entries that their attemptBalance lacks yet.
+	appendedWrites []*operation
 }
 
 func newShardOracle(c *cluster, id quorum.ShardID, table quorum.Table) *shardOracle {
@@ -69,6 +75,8 @@ func newShardOracle(c *cluster, id quorum.ShardID, table quorum.Table) *shardOra
 		cluster: c, id: id, entries: map[replica.Position]*logEntry{position: first}, committed: []*logEntry{first},
 		configs: []*configEntry{first.config}, leaders: map[uint64]*process{}, store: kv.NewStore(),
 	}
+	o.files = map[archive.Name]*archiveFile{}
+	o.unarchived = kv.NewStore()
 	first.digest = computeDigest(o.store.OpenView())
 	return o
 }
@@ -119,8 +127,16 @@ func (o *shardOracle) recordEntry(observed *process, index uint64, seen replica.
 			panic(outOfLimits{})
 		}
 	} else if kind := command.PeekKind(seen.Payload); kind.HasOwnIdentity() && kind != command.Transfer {
-		c.writes[command.PeekRequestID(seen.Payload)].addAttemptBalance(-1)
+		o.appendedWrites = append(o.appendedWrites, c.writes[command.PeekRequestID(seen.Payload)])
 	}
+}
+
+// chargeAppendedWrites follows recordCommit: a leader may append a write again in the iteration that refuses its stale check.
+func (o *shardOracle) chargeAppendedWrites() {
+	for _, write := range o.appendedWrites {
+		write.addAttemptBalance(-1)
+	}
+	o.appendedWrites = o.appendedWrites[:0]
 }
 
 func (o *shardOracle) recordCommit(observed *process, state *shard.Inspection) {
@@ -164,8 +180,18 @@ func (o *shardOracle) applyCommand(entry *logEntry) {
 	o.checkVersion(&request, index)
 	o.store.Apply(index, entry.payload, command.HashKey(request.Key), &result)
 	entry.digest = computeDigest(o.store.OpenView())
+	if request.Kind == command.Freeze || request.Kind == command.AddFile || request.Kind == command.DropFile {
+		o.followArchiveStep(&request, &result, entry)
+		o.followCatalog(request.Kind)
+		return
+	}
+	if o.followRefusal(&request, &result, entry) {
+		return
+	}
+	o.compareUnarchived(&request, &result, entry)
 	switch request.Kind {
 	case command.Advance:
+		o.followCatalog(request.Kind)
 		o.checkAdvance(new(request.GetAdvance()), entry.appendedAt)
 	case command.Transfer:
 		if request.Transfer.ClockMs != 0 {
@@ -184,8 +210,6 @@ func (o *shardOracle) applyCommand(entry *logEntry) {
 	case write == nil:
 		o.checkHoldDeadline(&request, &result, entry.appendedAt)
 		o.applyPaymentCommand(&request, &result, index)
-		return
-	case write.dated != nil && o.followDatedWrite(write, entry, &result):
 		return
 	case request.Kind == command.Resolve:
 		if !o.checkReuse(&request, &result, write.committedAt != 0) {

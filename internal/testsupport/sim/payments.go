@@ -17,7 +17,7 @@ import (
 const (
 	// creditTimeout is shorter than that of package node, so that credits time out within a run.
 	creditTimeout = 2 * time.Second
-	// idempotencyRetention outlasts a run, so that a repeat never applies again. Scripted schedules test its end.
+	// idempotencyRetention outlasts a run, so that nothing is forgotten.
 	idempotencyRetention = time.Hour
 )
 
@@ -94,11 +94,10 @@ func (c *cluster) startPayment() {
 			HoldTimeoutMs: pick[int64](c.random, 0, 0, 0, 100, 1000),
 		},
 	}
-	if c.drawPercent(50) {
-		requireNoError("set an idempotency key", transfer.SetIdempotencyKey(fmt.Sprint("payment ", amount)))
-	}
+	c.drawIdentity(&transfer, c.keys[indexes[0]])
 	started.operation = c.newCheckedOperation(c.keys[indexes[0]], transfer, started.checkTransferAnswer)
 	c.payments, c.paymentsByID[transfer.RequestID] = append(c.payments, started), started
+	c.trackIdentity(started.operation)
 	c.sendOperation(started.operation)
 	followUps := []command.Kind{command.Resolve}
 	if started.isHold() {
@@ -106,13 +105,20 @@ func (c *cluster) startPayment() {
 	}
 	for _, kind := range followUps {
 		if c.drawPercent(35) {
-			c.schedule(c.drawDuration(pick(c.random, 5*millisecond, 300*millisecond)), func() { c.sendFollowUp(started, kind) })
+			c.schedule(c.drawDuration(pick(c.random, 5*millisecond, 300*millisecond)), func() {
+				if !c.areClientsStopped {
+					c.sendOperation(c.buildFollowUp(started, kind))
+				}
+			})
 		}
 	}
 }
 
-func (c *cluster) sendFollowUp(subject *payment, kind command.Kind) {
+func (c *cluster) buildFollowUp(subject *payment, kind command.Kind) *operation {
 	request := command.Command{Kind: kind, RequestID: subject.command.RequestID, Flags: subject.command.Flags}
+	if !c.drawPercent(c.undatedPercent) {
+		request.FirstSentMs = subject.command.FirstSentMs
+	}
 	check := subject.checkTransferAnswer
 	if kind != command.Resolve {
 		request.Capture.Amount, check = subject.captureAmount, func(result *command.Result) { subject.checkClosingAnswer(kind, result) }
@@ -126,9 +132,7 @@ func (c *cluster) sendFollowUp(subject *payment, kind command.Kind) {
 		request = request.BuildResolve()
 		check = func(result *command.Result) { subject.checkResolvedClosing(kind, result) }
 	}
-	if !c.areClientsStopped {
-		c.sendOperation(c.newCheckedOperation(subject.key, request, check))
-	}
+	return c.newCheckedOperation(subject.key, request, check)
 }
 
 // newCheckedOperation returns an operation that the key model does not cover. checkAnswer sees its definite results.
@@ -165,6 +169,7 @@ func (p *payment) checkTransferAnswer(result *command.Result) {
 	case result.Reason == command.ReasonDestinationNotFound && !p.isHold():
 		p.requirePhase(answer, phaseRefunded)
 	case result.Reason == command.ReasonExpired && !p.command.HasIdempotencyKey() && p.command.RequestID.UnixMilli() < p.key.shard.horizonMs:
+	case result.Reason == command.ReasonExpired && slices.Contains(p.resolvedOutcomes, "expired"):
 	case result.Reason == command.ReasonNotFound || result.Reason == command.ReasonBelowMinBalance:
 		p.requirePhase(answer, phaseRejected)
 	default:

@@ -16,6 +16,7 @@ import (
 type process struct {
 	*node
 	engine            *engine.Engine
+	options           engine.Options
 	store             storage.Store
 	bootID            uint64
 	clusterMap        *placement.Map
@@ -129,8 +130,12 @@ func (p *process) readAttempts() {
 		p.chargeCPU(p.cluster.costs.receivedRequest, 1)
 		submitted.noteSubmission()
 		request := submitted.operation
+		body := request.body
+		if submitted.body != nil {
+			body = submitted.body
+		}
 		p.engine.Submit(engine.Request{
-			Ticket: engine.Ticket(len(p.attempts)), Client: submitted.client, Shard: request.key.shard.id, KeyHash: request.key.hash, Body: request.body,
+			Ticket: engine.Ticket(len(p.attempts)), Client: submitted.client, Shard: request.key.shard.id, KeyHash: request.key.hash, Body: body,
 		})
 		return true
 	})
@@ -180,4 +185,9 @@ func (p *process) addEngineCounts() {
 	counts["hedged rounds"] += int(counters.Hedges)
 	counts["state copies installed"] += int(counters.StateCopiesInstalled)
 	counts["checkpoints"] += int(counters.Checkpoints)
+	lookups := p.engine.GetStatus().Lookups
+	counts["archive: disk reads of checks"] += int(lookups.DiskReads)
+	counts["archive: peer checks"] += int(lookups.PeerChecks)
+	counts["archive: failed checks"] += int(lookups.FailedChecks)
+	counts["archive: rechecks"] += int(lookups.Rechecks)
 }

@@ -49,14 +49,17 @@ func (o *shardOracle) checkReuse(resolve *command.Command, result *command.Resul
 
 // sendResolve settles a Put, Delete or Add. It races with the attempts that are still on their way.
 func (c *cluster) sendResolve(write *operation) {
-	if c.areClientsStopped {
-		return
+	if !c.areClientsStopped {
+		c.sendOperation(c.buildResolveOperation(write))
 	}
-	c.sendOperation(c.newCheckedOperation(write.key, c.buildResolve(write.key, write.command), func(result *command.Result) {
+}
+
+func (c *cluster) buildResolveOperation(write *operation) *operation {
+	return c.newCheckedOperation(write.key, c.buildResolve(write.key, write.command), func(result *command.Result) {
 		if !slices.Contains(write.resolvedOutcomes, result.GetResolveOutcome()) {
 			failf("a Resolve of request %v was answered with %s, and its entries gave %v", write.command.RequestID, result.GetResolveOutcome(), write.resolvedOutcomes)
 		}
-	}))
+	})
 }
 
 // applyResolve checks the store's result of a committed Resolve of write.

@@ -43,7 +43,9 @@ type scenario struct {
 	// routerCount clients use the production router, in addition to clientCount.
 	routerCount     int
 	requestInterval time.Duration
-	// paymentInterval is zero if no client uses transfers or idempotency keys.
+	// keyedPercent of the writes have an idempotency key, and undatedPercent of those no first_sent_at.
+	keyedPercent, undatedPercent int
+	// paymentInterval is zero if no client uses transfers.
 	paymentInterval time.Duration
 	// snapshotInterval applies only with payments.
 	snapshotInterval time.Duration
@@ -61,6 +63,8 @@ type scenario struct {
 	protocolVersion protocol.Version
 	// raisesVersion makes the fault phase raise it to the latest.
 	raisesVersion bool
+	// hasTinyArchive means that files arise. With variesArchiveOptions, each process draws its own limits.
+	hasTinyArchive, variesArchiveOptions bool
 	// reweightInterval is zero if no tables are forced.
 	reweightInterval time.Duration
 }
@@ -92,7 +96,7 @@ func drawScenario(random *rand.Rand) scenario {
 		wakeLatency:    pick(random, millisecond/10, millisecond, 2*millisecond),
 
 		clientCount: 2 + random.IntN(5), keyCount: pick(random, 1, 2, 5), readPercent: pick(random, 30, 60, 85),
-		requestInterval: pick(random, 10*millisecond, 30*millisecond, 100*millisecond),
+		requestInterval: pick(random, 10*millisecond, 30*millisecond, 100*millisecond), keyedPercent: 30,
 
 		faultDuration:    pick(random, time.Second, 1500*millisecond, 3*time.Second),
 		faultInterval:    pick(random, 30*millisecond, 100*millisecond, 300*millisecond),
@@ -101,8 +105,9 @@ func drawScenario(random *rand.Rand) scenario {
 	if s.paymentInterval = pick(random, 0, 0, 0, 10*millisecond, 50*millisecond); s.paymentInterval > 0 {
 		s.snapshotInterval = pick(random, 100*millisecond, 500*millisecond)
 		s.dataShardCount, s.keyCount, s.settings.IdempotencyRetention = pick(random, 1, 2, 2), max(s.keyCount, 2), idempotencyRetention
+		s.undatedPercent = 70
 	} else {
-		s.settings.IdempotencyRetention = datedWriteRetention
+		s.settings.IdempotencyRetention = shortRetention
 	}
 	s.routerCount = pick(random, 1, 2, 3)
 	s.nodeCount = s.settings.ReplicaCount + pick(random, 0, 0, 1) + s.spareCount

@@ -50,11 +50,15 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 		if seed%upgradeSeedInterval == 0 {
 			configureUpgrade(&s)
 		}
+		if seed%plainSeedInterval != 0 {
+			c.configureArchive(&s)
+		}
 		c.start(s)
 		c.scheduleUpgrade()
 		c.runFaultPhase()
 		c.runQuorumPhase()
 		c.runConvergencePhase()
+		c.runArchivePhase()
 		c.checkLinearizability()
 	})
 	return c.finishRun(seed, "", err)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"testing"
 )
 
@@ -36,8 +37,13 @@ func TestFixedSeeds(t *testing.T) {
 		"forced tables with R < W", "uncommitted configuration truncated", "replica removed", "maps published",
 		"leader elected with lost state", "quorum phase starts with a recovering member",
 		"progress with only a read quorum", "progress with only a write quorum",
+		"archive: freeze", "archive: add_file", "archive: merged file", "archive: later step of a merge", "archive: merge into a merged run",
+		"archive: disk reads of checks", "archive: peer checks", "archive: failed checks", "archive: filter fetched",
+		"archive: fetch of a damaged or missing copy", "archive: scrub finds damage", "archive: save refused by a full disk",
+		"archive: crash after a step", "archive: listed file deleted", "archive: file expired", "archive: write of a dropped file refused",
+		"archive: pinned file superseded", "archive: record of protocol version 4 found", "forgotten idempotency key refused",
 	}
-	for _, candidate := range faults {
+	for _, candidate := range slices.Concat(faults, archiveFaults) {
 		expected = append(expected, "fault: "+candidate.name)
 	}
 	for _, name := range expected {

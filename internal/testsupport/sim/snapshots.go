@@ -15,7 +15,6 @@ import (
 	"bunting.example/wqkv/internal/core/kv"
 	paymentstate "bunting.example/wqkv/internal/core/payment"
 	"bunting.example/wqkv/internal/router/core"
-	"bunting.example/wqkv/internal/tools/keymodel"
 )
 
 // snapshotHistory is the part of a shardOracle that follows snapshots.
@@ -80,6 +79,7 @@ func (o *shardOracle) recordSavepoint() {
 		saved.transit.Transfers = unsettled.AppendTo(saved.transit.Transfers)
 	}
 	o.savepoints = append(o.savepoints, saved)
+	o.savedFiles = append(o.savedFiles, o.listFiles(view.Outcomes.GetCatalog())...)
 }
 
 func (o *shardOracle) findSavepoint(number uint64) *observedSavepoint {
@@ -141,8 +141,12 @@ func (c *cluster) scheduleSnapshot() {
 // takeSnapshot is one attempt of package backup.
 func (c *cluster) takeSnapshot(r *routerHost, leaseID uint64) {
 	prepare := command.SnapshotRequest{Step: command.SnapshotPrepare, LeaseID: leaseID, Pause: pick(c.random, 0, 5*millisecond, 40*millisecond, 40*millisecond)}
+	if c.hasTinyArchive && c.keys[0].resolvesWrites() && c.backupCount < maxPinCount && c.drawPercent(50) {
+		prepare.IsBackup = true
+		c.backupCount++
+	}
 	c.runSnapshotRound(r, prepare, func(prepared []command.SnapshotAnswer) {
-		savepoint := command.SnapshotRequest{Step: command.SnapshotSavepoint, LeaseID: leaseID}
+		savepoint := command.SnapshotRequest{Step: command.SnapshotSavepoint, LeaseID: leaseID, IsBackup: prepare.IsBackup}
 		for _, answer := range prepared {
 			savepoint.Number = max(savepoint.Number, answer.Number+1)
 		}
@@ -158,6 +162,10 @@ func (c *cluster) takeSnapshot(r *routerHost, leaseID uint64) {
 				c.count("snapshot that only conserves money")
 			}
 			c.checkKeptSavepoints(savepoint.Number)
+			if savepoint.IsBackup {
+				c.startDownload(r, savepoint, saved)
+				return
+			}
 			c.runSnapshotRound(r, command.SnapshotRequest{Step: command.SnapshotRelease, LeaseID: leaseID}, func([]command.SnapshotAnswer) {})
 		})
 	})
@@ -168,8 +176,7 @@ func (c *cluster) runSnapshotRound(r *routerHost, request command.SnapshotReques
 	answers, remainingCount := make([]command.SnapshotAnswer, c.dataShardCount), c.dataShardCount
 	for index, oracle := range c.shards[1:] {
 		request.LeaseID++ // routedWrites needs distinct bodies
-		target := &key{hash: command.HashKey(nil), shard: oracle, states: []keymodel.State{{}}}
-		sent := c.newCheckedOperation(target, request.BuildCommand(), func(*command.Result) {})
+		sent := c.newCheckedOperation(oracle.buildEmptyKey(), request.BuildCommand(), func(*command.Result) {})
 		c.routedWrites[string(sent.body)] = sent
 		if c.drawPercent(3) {
 			continue

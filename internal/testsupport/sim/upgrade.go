@@ -41,6 +41,7 @@ func (o *shardOracle) checkVersion(request *command.Command, index uint64) {
 		failf("shard %d: the entry at index %d sets protocol version %d; the shard is at %d and the map at %d",
 			o.id, index, version, o.store.GetVersion(), o.cluster.clusterMap.ProtocolVersion)
 	}
+	o.upgradeIndex = index
 	stats := o.store.Stats()
 	if stats.OutcomeCount > 0 {
 		o.cluster.count("version set in a shard with outcomes")

@@ -148,6 +148,26 @@ func (m *FS) ListPaths() []string {
 	return slices.Sorted(maps.Keys(m.files))
 }
 
+// PeekDurableFile returns the content of the file at path if no power loss can change or remove it, and otherwise nil.
+// The caller must not modify it. It is not counted as an operation, and no fault applies.
+func (m *FS) PeekDurableFile(path string) []byte {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	node := m.files[path]
+	if node == nil || m.durableFiles[path] != node || node.durableBytes != len(node.data) || len(node.undoLog) > 0 {
+		return nil
+	}
+	return node.data
+}
+
+// LoseFile durably removes the file at path, if it exists, as a repair of the file system can. It is not counted as an operation.
+func (m *FS) LoseFile(path string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	delete(m.files, path)
+	delete(m.durableFiles, path)
+}
+
 // EditFile durably replaces the content of the file at path with the result of edit, which may
 // modify its argument. The file must exist.
 func (m *FS) EditFile(path string, edit func(data []byte) []byte) {
@@ -161,15 +181,24 @@ func (m *FS) EditFile(path string, edit func(data []byte) []byte) {
 // Corrupt flips one bit, selected by seed, and returns the path of its file, or "" if there is no
 // data. The bit may be in unused space.
 func (m *FS) Corrupt(seed uint64) string {
-	usedBytes := m.UsedBytes()
+	return m.CorruptMatching(func(string) bool { return true }, seed)
+}
+
+// CorruptMatching is like Corrupt for the files whose paths satisfy isMatch.
+func (m *FS) CorruptMatching(isMatch func(path string) bool, seed uint64) string {
+	paths := slices.DeleteFunc(m.ListPaths(), func(path string) bool { return !isMatch(path) })
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	usedBytes := 0
+	for _, path := range paths {
+		usedBytes += len(m.files[path].data)
+	}
 	if usedBytes == 0 {
 		return ""
 	}
 	random := rand.New(rand.NewPCG(seed, 1))
-	offset := random.IntN(int(usedBytes))
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, path := range slices.Sorted(maps.Keys(m.files)) {
+	offset := random.IntN(usedBytes)
+	for _, path := range paths {
 		data := m.files[path].data
 		if offset < len(data) {
 			data[offset] ^= 1 << random.IntN(8)

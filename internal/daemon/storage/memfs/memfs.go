@@ -3,6 +3,7 @@
 package memfs
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"io/fs"
@@ -117,16 +118,21 @@ func (m *FS) ListDirectory(path string) (names []string, err error) {
 	return names, err
 }
 
-// SyncDirectory implements storage.FS. It syncs every directory; a store has only one.
+// SyncDirectory implements storage.FS. It leaves the updates of other directories unsynced.
 func (m *FS) SyncDirectory(path string) error {
 	return m.runOperation(func() error {
 		if err := m.allocateDescriptor(path); err != nil {
 			return err
 		}
+		var unsynced []entryChange
 		for _, change := range m.pendingEntries {
-			change.applyTo(m.durableFiles)
+			if filepath.Dir(cmp.Or(change.addedPath, change.removedPath)) == filepath.Clean(path) {
+				change.applyTo(m.durableFiles)
+			} else {
+				unsynced = append(unsynced, change)
+			}
 		}
-		m.pendingEntries = nil
+		m.pendingEntries = unsynced
 		return nil
 	})
 }

@@ -1,0 +1,170 @@
+package sim
+
+// The oracle sees every save and deletion of an archive file, and checks:
+//   - A save that succeeds is durable.
+//   - When an AddFile takes effect, a write quorum has saved the file and has not deleted it.
+//   - While the catalog has a file, the nodes' own deletions leave it such a quorum.
+//
+// A copy that a fault has destroyed still counts, since the protocol cannot know of that. So a file can lose its
+// last good copy only if faults have destroyed the copies of a whole write quorum.
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+const archiveDirectory = "/data/archive"
+
+// archiveFile is a file that some node has saved.
+type archiveFile struct {
+	descriptor archive.Descriptor
+	path       string
+	content    []byte
+	// keepers have saved or listed the file, and have not deleted a good copy since.
+	keepers nodeSet
+	// firstConfig is the index in shardOracle.configs of the table under which its AddFile was proposed.
+	firstConfig int
+}
+
+// archiveHistory is the part of a shardOracle that follows files.
+type archiveHistory struct {
+	files map[archive.Name]*archiveFile
+	// listed has the files of the committed catalog.
+	listed []*archiveFile
+}
+
+func (f *archiveFile) hasGoodCopyOn(n *node) bool {
+	return bytes.Equal(n.fs.PeekDurableFile(f.path), f.content)
+}
+
+func (c *cluster) findGoodCopies(file *archiveFile) (holders nodeSet) {
+	for _, n := range c.nodes {
+		if file.hasGoodCopyOn(n) {
+			holders |= n.bit
+		}
+	}
+	return holders
+}
+
+func (o *shardOracle) getFilePrefix() string { return fmt.Sprintf("%s/%d-", archiveDirectory, o.id) }
+
+func (o *shardOracle) noteSavedFile(saver *process, descriptor *archive.Descriptor) {
+	path := o.getFilePrefix() + descriptor.Name.String()
+	content := saver.fs.PeekDurableFile(path)
+	if o.files[descriptor.Name] == nil && sha256.Sum256(content) == descriptor.Name {
+		o.files[descriptor.Name] = &archiveFile{descriptor: *descriptor, path: path, content: slices.Clone(content)}
+	}
+	file := o.files[descriptor.Name]
+	if file == nil || !bytes.Equal(content, file.content) {
+		failf("shard %d: %s has saved file %.8s, which is not durable", o.id, saver.name, descriptor.Name)
+	}
+	o.cluster.tracef("shard %d %s saves %.8s, tails %v", o.id, saver.name, descriptor.Name, descriptor.Tails)
+	file.keepers |= saver.bit
+}
+
+// noteListedFile covers a file that a rollback or a power loss has brought back, and one whose save a kill has interrupted.
+func (o *shardOracle) noteListedFile(lister *process, name archive.Name) {
+	if file := o.files[name]; file != nil {
+		file.keepers |= lister.bit
+	}
+}
+
+// noteDeletion precedes the deletion.
+func (o *shardOracle) noteDeletion(deleter *process, name archive.Name) {
+	c := o.cluster
+	file := o.files[name]
+	c.tracef("shard %d %s deletes %.8s", o.id, deleter.name, name)
+	if file == nil || !file.hasGoodCopyOn(deleter.node) {
+		return
+	}
+	c.count("archive: file deleted")
+	file.keepers &^= deleter.bit
+	o.checkPins(deleter, file)
+	if !slices.Contains(o.listed, file) {
+		return
+	}
+	c.count("archive: listed file deleted")
+	if !o.hasKeeperQuorum(file) {
+		failf("shard %d: %s deletes file %.8s of the catalog, which only %v keep then, under %s",
+			o.id, deleter.name, name, c.describeNodes(file.keepers), c.describeConfig(&o.getLastCommitted().config.Config))
+	}
+}
+
+// hasKeeperQuorum accepts any table since the file's AddFile, since votes move without files.
+// A node with two machines counts, as one of them may have deleted what the other has.
+func (o *shardOracle) hasKeeperQuorum(file *archiveFile) bool {
+	c := o.cluster
+	return slices.ContainsFunc(o.configs[file.firstConfig:], func(config *configEntry) bool {
+		return c.hasQuorum(&config.Config, quorum.Write, file.keepers|c.twinnedNodes)
+	})
+}
+
+// followArchiveStep follows a committed Freeze, AddFile or DropFile that the store has applied.
+func (o *shardOracle) followArchiveStep(request *command.Command, result *command.Result, entry *logEntry) {
+	c := o.cluster
+	if result.Status != command.StatusOK {
+		c.count(fmt.Sprint("archive: ", request.Kind, " without effect"))
+		return
+	}
+	c.count(fmt.Sprint("archive: ", request.Kind))
+	switch request.Kind {
+	case command.AddFile:
+		o.followAddFile(request.GetAddFile().File, entry)
+	case command.DropFile:
+		o.noteDroppedRecords(o.files[request.GetDropFile().Name])
+	}
+}
+
+func (o *shardOracle) followAddFile(descriptor archive.Descriptor, entry *logEntry) {
+	c := o.cluster
+	file := o.files[descriptor.Name]
+	c.tracef("shard %d lists %.8s, tails %v, hashes %x, at index %d", o.id, descriptor.Name, descriptor.Tails, descriptor.Hashes, entry.position.Index)
+	if file == nil || file.descriptor != descriptor {
+		failf("shard %d: the AddFile at index %d names file %.8s, which no node has saved", o.id, entry.position.Index, descriptor.Name)
+	}
+	file.firstConfig = slices.Index(o.configs, entry.config)
+	if !o.hasKeeperQuorum(file) {
+		failf("shard %d: the AddFile at index %d names file %.8s, which is only on %v under %s",
+			o.id, entry.position.Index, descriptor.Name, c.describeNodes(file.keepers), c.describeConfig(&entry.config.Config))
+	}
+	if descriptor.Tails.First == descriptor.Tails.Last {
+		return
+	}
+	c.count("archive: merged file")
+	if descriptor.Hashes.First > 0 {
+		c.count("archive: later step of a merge")
+	}
+	if slices.ContainsFunc(o.listed, func(input *archiveFile) bool {
+		tails := input.descriptor.Tails
+		return tails.First == descriptor.Tails.First && tails.First < tails.Last && tails.Last < descriptor.Tails.Last
+	}) {
+		c.count("archive: merge into a merged run")
+	}
+}
+
+// followCatalog follows any entry that can change the catalog.
+func (o *shardOracle) followCatalog(kind command.Kind) {
+	previousCount := len(o.listed)
+	o.listed = o.listFiles(o.store.GetOutcomes().GetCatalog())
+	if kind == command.Advance && len(o.listed) < previousCount {
+		o.cluster.count("archive: file expired")
+	}
+}
+
+func (o *shardOracle) listFiles(catalog *archive.Catalog) (files []*archiveFile) {
+	for descriptor := range catalog.ListFiles(archive.AllHashes) {
+		files = append(files, o.files[descriptor.Name])
+	}
+	return files
+}
+
+func (f *archiveFile) visitRecords(hashes archive.Range, visit func(archive.Record)) {
+	file := archive.File{Descriptor: &f.descriptor, Data: bytes.NewReader(f.content)}
+	requireNoError("read an archive file", file.VisitRecords(hashes, visit))
+}

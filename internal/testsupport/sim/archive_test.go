@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/placement"
+)
+
+// runArchiveSeeds runs keyed writes, payments and backups under an unlimited retention, and the faults with the given names.
+func runArchiveSeeds(t *testing.T, faultNames []string, configure func(*scenario), expected ...string) {
+	t.Helper()
+	runDirectedSeeds(t, 16, func(c *cluster) {
+		s := buildProductionScenario(6, 5, 1)
+		s.clientCount, s.routerCount, s.keyCount, s.readPercent = 2, 1, 2, 10
+		s.requestInterval, s.paymentInterval, s.snapshotInterval = 30*millisecond, 30*millisecond, 200*millisecond
+		s.faultDuration, s.faultInterval = 2*time.Second, 200*millisecond
+		s.keyedPercent, s.undatedPercent = 80, 30
+		s.hasTinyArchive = true
+		s.settings.IdempotencyRetention = placement.UnlimitedRetention
+		s.options.RecoveryTimeout = shortRecoveryTimeout
+		s.options.Archive = c.drawArchiveOptions()
+		s.options.Archive.TailBytes = 150
+		for _, name := range faultNames {
+			all := slices.Concat(faults, archiveFaults)
+			s.faults = append(s.faults, all[slices.IndexFunc(all, func(candidate fault) bool { return candidate.name == name })])
+		}
+		if configure != nil {
+			configure(&s)
+		}
+		c.start(s)
+		c.scheduleUpgrade()
+		c.runFaultPhase()
+		c.runConvergencePhase()
+		c.runArchivePhase()
+		c.checkLinearizability()
+	}, expected...)
+}
+
+func TestResendsFindMergedFiles(t *testing.T) {
+	runArchiveSeeds(t, []string{"archive stalled", "background jobs stalled", "graceful restart"},
+		func(s *scenario) { s.options.Archive.MergedFileBytes = 16 << 10 },
+		"archive: later step of a merge", "archive: merge into a merged run", "archive: record found for add",
+		"archive: record found for resolve", "archive: record found for capture", "archive: record found for void",
+		"archive: backup with files", "archive: pinned file superseded")
+}
+
+func TestFilesSurviveCrashesBetweenSteps(t *testing.T) {
+	runArchiveSeeds(t, []string{"crashes after archive steps", "crashes after archive steps", "full disk", "saves refused", "fetches refused"}, nil,
+		"archive: crash after a step", "archive: save refused by a full disk", "archive: fetch failed")
+}
+
+func TestDamagedCopiesAreNeverAbsentRecords(t *testing.T) {
+	runArchiveSeeds(t, []string{copyDamage.name, leaderCopyLoss.name, "empty disk", "rolled-back disk"}, nil,
+		"archive: copy damaged", "archive: peer checks", "disks wiped")
+}
+
+func TestFilesFollowMovedReplicas(t *testing.T) {
+	runArchiveSeeds(t, []string{"map change", "fetches refused", "partition"}, func(s *scenario) {
+		s.nodeCount, s.spareCount, s.settings.RebuildDelay = 8, 1, 200*millisecond
+	}, "replica removed", "archive: listed file deleted")
+}
+
+func TestDroppedFileRefusesItsWrites(t *testing.T) {
+	runArchiveSeeds(t, []string{fileLoss.name}, nil, "archive: drop_file", "archive: write of a dropped file refused", "undated write refused")
+}
+
+func TestFiniteRetentionExpiresFiles(t *testing.T) {
+	runArchiveSeeds(t, []string{retentionChange.name, "pause"}, func(s *scenario) { s.faultDuration = 5 * time.Second },
+		"archive: file expired", "forgotten idempotency key refused")
+}
+
+func TestUpgradeMovesOldOutcomesToFiles(t *testing.T) {
+	runArchiveSeeds(t, []string{"crash of one node", "partition"}, func(s *scenario) {
+		s.protocolVersion, s.raisesVersion = protocol.Version4, true
+		s.settings.IdempotencyRetention = idempotencyRetention
+	}, "archive: record of protocol version 4 found")
+}

@@ -1,0 +1,220 @@
+package sim
+
+// A second store applies each shard's committed log without the archive: it gets no Freeze and no check, and its
+// retention is unlimited, so it has every outcome in memory. The oracle checks:
+//   - Each write gets the same result from both stores, unless the real one refuses it without effect.
+//   - A write is refused as expired only after a finite retention has passed, or its file was dropped.
+//   - A write that was refused as expired is never executed later.
+//   - A state and the files of its catalog have every outcome that may not be forgotten.
+
+import (
+	"bytes"
+	"reflect"
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/kv"
+	outcomestate "bunting.example/wqkv/internal/core/outcome"
+	"bunting.example/wqkv/internal/core/placement"
+)
+
+// retainedWrite is what the oracle knows of an identity that needs a check: an idempotency key, or a hold's request ID.
+type retainedWrite struct {
+	first *operation
+	// createdAt is when the client first sent it.
+	createdAt time.Duration
+	// recordedAt is when the entry that gave it a record was appended, and recordIndex is that entry's. Both are 0 before.
+	recordedAt  time.Duration
+	recordIndex uint64
+	// closingIndex is that of the entry that closed the hold, or 0.
+	closingIndex uint64
+	// isDropped means that a dropped file had one of its records.
+	isDropped bool
+	// hasExpiredResult means that some entry with its identity has had that result, and isRefused that one of the write itself has.
+	hasExpiredResult, isRefused bool
+}
+
+// outcomeHistory is the part of a shardOracle that follows retained outcomes.
+type outcomeHistory struct {
+	unarchived *kv.Store
+	// retained is in the order of creation.
+	retained       []*retainedWrite
+	hasDroppedFile bool
+	// upgradeIndex is that of the last SetVersion.
+	upgradeIndex uint64
+}
+
+func isExpiredResult(result *command.Result) bool {
+	return result.Status == command.StatusExpired || result.Reason == command.ReasonExpired
+}
+
+// mayForget reports whether the shard may be unable to tell, at the time at, whether write has been executed.
+func (o *shardOracle) mayForget(write *retainedWrite, at time.Duration) bool {
+	if write.recordedAt == 0 {
+		return o.mayForgetAny()
+	}
+	return write.isDropped || at-write.recordedAt >= o.cluster.minRetention
+}
+
+func (o *shardOracle) mayForgetAny() bool {
+	return o.hasDroppedFile || o.cluster.minRetention < idempotencyRetention
+}
+
+// followRefusal reports whether the store has refused a committed entry without effect, and checks that it may.
+func (o *shardOracle) followRefusal(request *command.Command, result *command.Result, entry *logEntry) bool {
+	c := o.cluster
+	write := c.retainedWrites[request.RequestID]
+	switch {
+	case result.Refusal == command.RefusalStaleCheck:
+		c.count("archive: stale check in the log")
+	case write == nil:
+		// The outcome of a transfer whose caller got no answer outlives its request ID, as a retained one.
+		return request.Kind == command.Resolve && c.paymentsByID[request.RequestID] != nil && isExpiredResult(result) && o.mayForgetAny()
+	case result.Status == command.StatusInvalid && request.HasIdempotencyKey() && request.FirstSentMs == 0 && o.mayForget(write, entry.appendedAt):
+		c.count("undated write refused in the log")
+	case isExpiredResult(result) && o.mayForget(write, entry.appendedAt):
+		o.followExpiredResult(write, request, entry)
+		return true
+	default:
+		return false
+	}
+	// The attempt ends with a refusal, or with another entry.
+	if refused := c.writes[request.RequestID]; refused != nil && request.Kind.HasOwnIdentity() {
+		refused.attemptBalance++
+	}
+	return true
+}
+
+func (o *shardOracle) followExpiredResult(write *retainedWrite, request *command.Command, entry *logEntry) {
+	c := o.cluster
+	write.hasExpiredResult = true
+	if request.Kind == command.Resolve {
+		write.first.resolvedOutcomes = append(write.first.resolvedOutcomes, "expired")
+	}
+	switch {
+	case write.isDropped:
+		c.count("archive: write of a dropped file refused")
+	case write.recordedAt != 0:
+		c.count("forgotten idempotency key refused")
+	}
+	if !request.Kind.HasOwnIdentity() || !request.HasIdempotencyKey() {
+		return
+	}
+	write.isRefused = true
+	age := entry.appendedAt - write.createdAt
+	if !o.hasDroppedFile && !c.hasClockJumped && age < c.minRetention {
+		failf("shard %d: request %v was refused as expired %v after its first send", o.id, request.RequestID, age)
+	}
+}
+
+// checkExpiredAnswer covers the refusals that a leader gives without an entry.
+func (o *shardOracle) checkExpiredAnswer(subject *operation) {
+	write := o.cluster.retainedWrites[subject.command.RequestID]
+	if write != nil && subject.command.HasIdempotencyKey() && !write.hasExpiredResult && !o.mayForget(write, o.cluster.now) {
+		failf("shard %d: the %v of request %v was answered as expired, which nothing allows", o.id, subject.command.Kind, subject.command.RequestID)
+	}
+}
+
+// compareUnarchived applies a committed entry that is no step of the archive, and was not refused, to the second store.
+func (o *shardOracle) compareUnarchived(request *command.Command, result *command.Result, entry *logEntry) {
+	payload := entry.payload
+	if request.Kind == command.Advance {
+		advance := request.GetAdvance()
+		advance.RetentionMs = placement.UnlimitedRetention.Milliseconds()
+		payload = new(advance.BuildCommand()).AppendTo(nil)
+	} else if check := command.PeekCheck(payload); check.LastTail != 0 {
+		payload = command.AppendChecked(nil, payload, command.Check{})
+		o.countCheck(request, check)
+	}
+	var expected command.Result
+	o.unarchived.Apply(entry.position.Index, payload, command.HashKey(request.Key), &expected)
+	o.unarchived.ReleaseSavepoints()
+	if request.Kind.IsWrite() && !reflect.DeepEqual(*result, expected) {
+		failf("shard %d: the %v of request %v at index %d gave %+v, and without the archive %+v",
+			o.id, request.Kind, request.RequestID, entry.position.Index, *result, expected)
+	}
+	if write := o.cluster.retainedWrites[request.RequestID]; write != nil {
+		o.noteRecord(write, request, entry)
+	}
+}
+
+func (o *shardOracle) countCheck(request *command.Command, check command.Check) {
+	o.cluster.count("archive: checked entry")
+	for range check.IterateRecords {
+		o.cluster.count("archive: record found for " + request.Kind.String())
+		write := o.cluster.retainedWrites[request.RequestID]
+		if write != nil && write.recordIndex < o.upgradeIndex {
+			o.cluster.count("archive: record of protocol version 4 found")
+		}
+		break
+	}
+}
+
+// noteRecord asks the second store whether an entry has given write a record, or has closed its hold.
+func (o *shardOracle) noteRecord(write *retainedWrite, request *command.Command, entry *logEntry) {
+	if write.recordedAt == 0 && hasRetainedRecord(o.unarchived, write) {
+		if write.isRefused {
+			failf("shard %d: the %v of request %v took effect after the write was refused as expired", o.id, request.Kind, request.RequestID)
+		}
+		write.recordedAt = entry.appendedAt
+		write.recordIndex = entry.position.Index
+	}
+	if write.closingIndex == 0 && request.Kind.IsClosing() && hasClosing(o.unarchived, write) {
+		write.closingIndex = entry.position.Index
+	}
+}
+
+func hasRetainedRecord(store *kv.Store, write *retainedWrite) bool {
+	digest := store.GetOutcomes().DigestRequest(&write.first.command, write.first.key.hash)
+	digest.RequestMs = outcomestate.Retained
+	_, _, found := store.GetOutcomes().FindFirstOutcome(&digest)
+	return found
+}
+
+func hasClosing(store *kv.Store, write *retainedWrite) bool {
+	return store.GetOutcomes().HasClosing(store.GetOutcomes().DigestRequest(&write.first.command, write.first.key.hash).Identity)
+}
+
+func (w *retainedWrite) listHashes(store *kv.Store) []uint64 {
+	return store.GetOutcomes().AppendCheckHashes(nil, w.first.body, w.first.key.hash)
+}
+
+func (o *shardOracle) noteDroppedRecords(dropped *archiveFile) {
+	o.hasDroppedFile = true
+	isLost := map[uint64]bool{}
+	dropped.visitRecords(archive.AllHashes, func(record archive.Record) { isLost[record.Hash] = true })
+	for _, write := range o.retained {
+		write.isDropped = write.isDropped || slices.ContainsFunc(write.listHashes(o.store), func(hash uint64) bool { return isLost[hash] })
+	}
+}
+
+// checkOutcomesRetained checks the encoding of view, which is the state before the entry at index, with its files. It releases view.
+func (o *shardOracle) checkOutcomesRetained(view *kv.View, index uint64) {
+	defer view.Release()
+	var encoded bytes.Buffer
+	_, err := view.WriteTo(&encoded)
+	requireNoError("encode a view", err)
+	store, err := kv.ReadStore(&encoded)
+	requireNoError("decode a view", err)
+	outcomes := store.GetOutcomes()
+	for _, write := range o.retained {
+		if write.recordedAt == 0 || write.recordIndex >= index || o.mayForget(write, o.cluster.now) {
+			continue
+		}
+		var check command.Check
+		for _, hash := range write.listHashes(store) {
+			hashes := archive.Range{First: hash, Last: hash}
+			for descriptor := range outcomes.GetCatalog().ListFiles(hashes) {
+				o.files[descriptor.Name].visitRecords(hashes, check.AddRecord)
+			}
+		}
+		outcomes.BeginCheck(check)
+		if !hasRetainedRecord(store, write) || write.closingIndex != 0 && write.closingIndex < index && !hasClosing(store, write) {
+			failf("shard %d: the state before index %d and its files lack a record of request %v, from index %d or %d",
+				o.id, index, write.first.command.RequestID, write.recordIndex, write.closingIndex)
+		}
+		outcomes.EndCheck()
+	}
+}
