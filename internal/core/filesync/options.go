@@ -18,6 +18,7 @@ type Options struct {
 // DefaultOptions returns the production settings.
 func DefaultOptions() Options {
 	return Options{
+		TailBytes:          1 << 20,
 		TailBudgetBytes:    64 << 20,
 		FilterBytes:        1 << 30,
 		MergedFileBytes:    16 << 20,

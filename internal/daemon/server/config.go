@@ -90,7 +90,6 @@ type Config struct {
 // DefaultConfig returns the production settings, without Name and DataDirectory.
 func DefaultConfig() Config {
 	options := engine.DefaultOptions()
-	options.Archive.TailBytes = 1 << 20
 	options.Archive.FilterBytes = 0
 	return Config{
 		MaxProtocolVersion:   protocol.Latest,

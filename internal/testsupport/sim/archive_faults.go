@@ -12,10 +12,11 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/filesync"
 	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/replica"
 	"bunting.example/wqkv/internal/daemon/storage/memfs"
 )
 
-// One seed in plainSeedInterval keeps the production limits, under which no file arises.
+// One seed in plainSeedInterval keeps the production limits, under which only a retention or an upgrade makes files.
 const plainSeedInterval = 7
 
 var (
@@ -30,6 +31,7 @@ var (
 		{"saves refused", func(c *cluster) { setForTailFault(c, &c.drawVictim().refusesSaves, true) }},
 		{"fetches refused", func(c *cluster) { setForTailFault(c, &c.areFetchesRefused, true) }},
 		{"crashes after archive steps", func(c *cluster) { setTemporarily(c, &c.archiveCrashPercent, pick(c.random, 2, 10)) }},
+		{"handover to a lagging member", (*cluster).handOverToLaggingMember},
 		{"scrub", func(c *cluster) { c.scrubArchive(c.drawVictim()) }},
 	}
 )
@@ -87,6 +89,37 @@ func (c *cluster) maybeCrashAfterArchiveStep(p *process) {
 			c.crashNodes(pick(c.random, p.bit, p.bit, p.bit, ^nodeSet(0)))
 		}
 	})
+}
+
+// handOverToLaggingMember lets a member miss some files and their entries, and makes it the leader as it catches up.
+// The newest writes are resent to it during its election, so it may check them before it has applied those entries.
+func (c *cluster) handOverToLaggingMember() {
+	const lagDuration, handoverDuration = 150 * millisecond, 30 * millisecond
+	shard := pick(c.random, c.shards[1:]...)
+	successor := c.drawMembers(shard)[0]
+	c.scheduleRepairAfter(lagDuration, c.addFilter(&messageFilter{kind: replica.Append, receivers: successor.bit, needsPayload: true}))
+	// An offer would make it apply them.
+	c.scheduleRepairAfter(lagDuration+handoverDuration, c.addFilter(&messageFilter{kind: filesync.OfferMessage, receivers: successor.bit}))
+	endAt := c.now + lagDuration + handoverDuration
+	var step func()
+	step = func() {
+		if !c.isInjecting || c.now > endAt || successor.process == nil || len(shard.retained) == 0 {
+			return
+		}
+		state := &successor.process.replicas[shard.id]
+		recent := pick(c.random, shard.retained[max(len(shard.retained)-4, 0):]...)
+		leader := c.findLeader(shard)
+		switch {
+		case state.IsLeader:
+			return
+		case leader != nil && leader.replicas[shard.id].Term >= state.Term:
+			leader.post(func() { _ = leader.engine.InspectReplica(shard.id).HandOverTo(successor.id) }) // The next step repeats a refused one.
+		case recent.recordedAt != 0:
+			c.sendAttempt(recent.first, successor, func(*command.Result) {})
+		}
+		c.schedule(max(c.wakeLatency/2, millisecond/4), step)
+	}
+	c.schedule(lagDuration, step)
 }
 
 // damageCopy does not stop the node, which finds out at its next read or scrub.

@@ -16,7 +16,7 @@ const finalRepeatCount = 24
 
 // findArchiveObstacle also acts as the nodes' scrubs and as the operator.
 func (c *cluster) findArchiveObstacle() string {
-	if !c.hasTinyArchive {
+	if c.isOracleOff {
 		return ""
 	}
 	for _, n := range c.nodes {

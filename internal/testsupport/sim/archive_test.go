@@ -47,6 +47,14 @@ func TestResendsFindMergedFiles(t *testing.T) {
 		"archive: backup with files", "archive: pinned file superseded")
 }
 
+func TestNewLeaderRepeatsStaleChecks(t *testing.T) {
+	runArchiveSeeds(t, []string{"handover to a lagging member"}, func(s *scenario) {
+		s.options.Archive.TailBytes, s.faultDuration, s.faultInterval = 1, 4*time.Second, 100*millisecond
+		s.diskLatency = millisecond / 5 // the member must be elected before a tick makes it apply
+	},
+		"archive: stale check in the log", "archive: rechecks")
+}
+
 func TestFilesSurviveCrashesBetweenSteps(t *testing.T) {
 	runArchiveSeeds(t, []string{"crashes after archive steps", "crashes after archive steps", "full disk", "saves refused", "fetches refused"}, nil,
 		"archive: crash after a step", "archive: save refused by a full disk", "archive: fetch failed")

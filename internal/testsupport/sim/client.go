@@ -160,14 +160,14 @@ func (c *cluster) readClientClockMs() int64 {
 	return startUnixMs + c.now.Milliseconds() + c.clientClockOffsetMs
 }
 
-// newOperation gives a write its identity. If request has FlagIdempotencyKey, that is a key with first_sent_at.
+// newOperation gives a write its identity. If request has FlagIdempotencyKey, that is an idempotency key.
 func (c *cluster) newOperation(target *key, request command.Command) *operation {
 	created := &operation{key: target, command: request, invokedAt: c.takeTimestamp()}
 	created.command.Key = target.name
 	if request.Kind.IsWrite() {
 		created.command.RequestID = command.BuildRequestID(c.readClientClockMs(), 0, uint64(len(c.operations)))
 		if request.HasIdempotencyKey() {
-			c.setIdempotencyKey(&created.command, true)
+			c.setIdempotencyKey(&created.command, target.resolvesWrites())
 		} else {
 			c.drawIdentity(&created.command, target)
 		}

@@ -63,7 +63,7 @@ type scenario struct {
 	protocolVersion protocol.Version
 	// raisesVersion makes the fault phase raise it to the latest.
 	raisesVersion bool
-	// hasTinyArchive means that files arise. With variesArchiveOptions, each process draws its own limits.
+	// hasTinyArchive means that files arise often. With variesArchiveOptions, each process draws its own limits.
 	hasTinyArchive, variesArchiveOptions bool
 	// reweightInterval is zero if no tables are forced.
 	reweightInterval time.Duration
