@@ -6,7 +6,7 @@ func init() {
 		resends = "TestResendsFindMergedFiles"
 		crashes = "TestFilesSurviveCrashesBetweenSteps"
 		damage  = "TestDamagedCopiesAreNeverAbsentRecords"
-		moves   = "TestFilesFollowMovedReplicas"
+		moves   = "TestFormerMemberKeepsScarceFiles"
 		drops   = "TestDroppedFileRefusesItsWrites"
 	)
 	for _, added := range []mutant{
@@ -22,6 +22,10 @@ func init() {
 		{
 			name: "unreadable_means_absent", file: "core/lookup/search.go", testName: drops,
 			original: "Result{UnreadFile: unreadFile, IsUnreadable: true}", replacement: "Result{Check: search.buildCheck()}",
+		},
+		{
+			name: "stale_check_is_accepted", file: "core/kv/archive.go", testName: "TestNewLeaderRepeatsStaleChecks",
+			original: "!s.outcomes.IsCheckCurrent(check)", replacement: "false",
 		},
 		{
 			name: "drop_keeps_horizon", file: "core/outcome/archive.go", testName: drops,

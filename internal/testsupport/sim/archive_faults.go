@@ -12,6 +12,7 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/filesync"
 	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
 	"bunting.example/wqkv/internal/daemon/storage/memfs"
 )
@@ -32,6 +33,7 @@ var (
 		{"fetches refused", func(c *cluster) { setForTailFault(c, &c.areFetchesRefused, true) }},
 		{"crashes after archive steps", func(c *cluster) { setTemporarily(c, &c.archiveCrashPercent, pick(c.random, 2, 10)) }},
 		{"handover to a lagging member", (*cluster).handOverToLaggingMember},
+		{"holder drained beside members without files", (*cluster).drainHolder},
 		{"scrub", func(c *cluster) { c.scrubArchive(c.drawVictim()) }},
 	}
 )
@@ -107,7 +109,7 @@ func (c *cluster) handOverToLaggingMember() {
 			return
 		}
 		state := &successor.process.replicas[shard.id]
-		recent := pick(c.random, shard.retained[max(len(shard.retained)-4, 0):]...)
+		recent := pick(c.random, shard.retained[max(len(shard.retained)-12, 0):]...)
 		leader := c.findLeader(shard)
 		switch {
 		case state.IsLeader:
@@ -120,6 +122,35 @@ func (c *cluster) handOverToLaggingMember() {
 		c.schedule(max(c.wakeLatency/2, millisecond/4), step)
 	}
 	c.schedule(lagDuration, step)
+}
+
+// drainHolder lets only a minimal write quorum save the new files, and then drains one of those nodes while it is cut off.
+func (c *cluster) drainHolder() {
+	const writeDuration, absenceDuration, refusalDuration = 200 * millisecond, time.Second, 3 * time.Second
+	shard := pick(c.random, c.shards[1:]...)
+	members := c.drawMembers(shard)
+	var holders nodeSet
+	var victim *node
+	for _, member := range members {
+		if !c.hasQuorum(&shard.getLastCommitted().config.Config, quorum.Write, holders) {
+			holders |= member.bit
+			victim = member
+		}
+	}
+	if slices.ContainsFunc(c.nodes, func(n *node) bool { return n.refusesSaves }) {
+		return
+	}
+	for _, n := range c.listNodes(^holders) {
+		n.refusesSaves = true
+		c.scheduleRepairAfter(refusalDuration, func() { n.refusesSaves = false })
+	}
+	c.schedule(writeDuration, func() {
+		next, err := c.clusterMap.DrainNode(victim.name)
+		if c.isInjecting && err == nil { // a drain is refused if too few nodes would remain
+			c.isolateNodes(victim.bit, absenceDuration)
+			c.spreadMap(next)
+		}
+	})
 }
 
 // damageCopy does not stop the node, which finds out at its next read or scrub.
@@ -165,7 +196,7 @@ func (c *cluster) damageAllCopies() {
 	for _, n := range c.nodes {
 		c.damageCopy(n, file)
 	}
-	c.schedule(c.drawFaultDuration(), func() {
+	c.schedule(c.drawDuration(time.Second), func() {
 		if c.isInjecting {
 			c.dropLostFiles(shard)
 		}

@@ -49,7 +49,7 @@ func TestResendsFindMergedFiles(t *testing.T) {
 
 func TestNewLeaderRepeatsStaleChecks(t *testing.T) {
 	runArchiveSeeds(t, []string{"handover to a lagging member"}, func(s *scenario) {
-		s.options.Archive.TailBytes, s.faultDuration, s.faultInterval = 1, 4*time.Second, 100*millisecond
+		s.options.Archive.TailBytes, s.faultDuration, s.faultInterval = 1, 7*time.Second, 100*millisecond
 		s.diskLatency = millisecond / 5 // the member must be elected before a tick makes it apply
 	},
 		"archive: stale check in the log", "archive: rechecks")
@@ -69,6 +69,12 @@ func TestFilesFollowMovedReplicas(t *testing.T) {
 	runArchiveSeeds(t, []string{"map change", "fetches refused", "partition"}, func(s *scenario) {
 		s.nodeCount, s.spareCount, s.settings.RebuildDelay = 8, 1, 200*millisecond
 	}, "replica removed", "archive: listed file deleted")
+}
+
+func TestFormerMemberKeepsScarceFiles(t *testing.T) {
+	runArchiveSeeds(t, []string{"holder drained beside members without files"}, func(s *scenario) {
+		s.faultDuration, s.settings.RebuildDelay = 4*time.Second, 200*millisecond
+	}, "replica removed", "archive: save refused by a full disk")
 }
 
 func TestDroppedFileRefusesItsWrites(t *testing.T) {
