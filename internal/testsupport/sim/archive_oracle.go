@@ -23,6 +23,7 @@ const archiveDirectory = "/data/archive"
 
 // archiveFile is a file that some node has saved.
 type archiveFile struct {
+	// descriptor has only the name until an AddFile.
 	descriptor archive.Descriptor
 	path       string
 	content    []byte
@@ -54,23 +55,31 @@ func (c *cluster) findGoodCopies(file *archiveFile) (holders nodeSet) {
 
 func (o *shardOracle) getFilePrefix() string { return fmt.Sprintf("%s/%d-", archiveDirectory, o.id) }
 
-func (o *shardOracle) noteSavedFile(saver *process, descriptor *archive.Descriptor) {
-	path := o.getFilePrefix() + descriptor.Name.String()
-	content := saver.fs.PeekDurableFile(path)
-	if o.files[descriptor.Name] == nil && sha256.Sum256(content) == descriptor.Name {
-		o.files[descriptor.Name] = &archiveFile{descriptor: *descriptor, path: path, content: slices.Clone(content)}
+// findOrAddFile returns nil if no node has had the file, and finder has no good copy either.
+func (o *shardOracle) findOrAddFile(finder *process, name archive.Name) *archiveFile {
+	if o.files[name] == nil {
+		path := o.getFilePrefix() + name.String()
+		content := finder.fs.PeekDurableFile(path)
+		if sha256.Sum256(content) == name {
+			o.files[name] = &archiveFile{descriptor: archive.Descriptor{Name: name}, path: path, content: slices.Clone(content)}
+		}
 	}
-	file := o.files[descriptor.Name]
-	if file == nil || !bytes.Equal(content, file.content) {
+	return o.files[name]
+}
+
+func (o *shardOracle) noteSavedFile(saver *process, descriptor *archive.Descriptor) {
+	file := o.findOrAddFile(saver, descriptor.Name)
+	if file == nil || !file.hasGoodCopyOn(saver.node) {
 		failf("shard %d: %s has saved file %.8s, which is not durable", o.id, saver.name, descriptor.Name)
 	}
 	o.cluster.tracef("shard %d %s saves %.8s, tails %v", o.id, saver.name, descriptor.Name, descriptor.Tails)
 	file.keepers |= saver.bit
 }
 
-// noteListedFile covers a file that a rollback or a power loss has brought back, and one whose save a kill has interrupted.
+// noteListedFile covers a file that a rollback or a power loss has brought back, and one whose save a crash has interrupted.
 func (o *shardOracle) noteListedFile(lister *process, name archive.Name) {
-	if file := o.files[name]; file != nil {
+	file := o.findOrAddFile(lister, name)
+	if file != nil {
 		file.keepers |= lister.bit
 	}
 }
@@ -125,9 +134,10 @@ func (o *shardOracle) followAddFile(descriptor archive.Descriptor, entry *logEnt
 	c := o.cluster
 	file := o.files[descriptor.Name]
 	c.tracef("shard %d lists %.8s, tails %v, hashes %x, at index %d", o.id, descriptor.Name, descriptor.Tails, descriptor.Hashes, entry.position.Index)
-	if file == nil || file.descriptor != descriptor {
+	if file == nil {
 		failf("shard %d: the AddFile at index %d names file %.8s, which no node has saved", o.id, entry.position.Index, descriptor.Name)
 	}
+	file.descriptor = descriptor
 	file.firstConfig = slices.Index(o.configs, entry.config)
 	if !o.hasKeeperQuorum(file) {
 		failf("shard %d: the AddFile at index %d names file %.8s, which is only on %v under %s",
