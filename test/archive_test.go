@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -191,6 +192,16 @@ func TestOneGoodCopyRepairsArchiveFiles(t *testing.T) {
 	followers := c.ListOtherNodes(c.findNode(c.getShard(1).Leader))
 	requireNoError(t, errors.Join(os.RemoveAll(getArchiveDirectory(followers[0])), harness.CorruptFiles(getArchiveDirectory(followers[1]), "*")))
 	c.waitForEqualArchives(c.Nodes...)
+	c.waitUntil(func(ctx context.Context) error {
+		for index, node := range followers {
+			metrics, err := c.fetchBody(ctx, node.APIURL+"/metrics", http.StatusOK)
+			isRepaired := !strings.Contains(metrics, "\nwqkv_archive_repairs_total 0\n")
+			if err != nil || isRepaired != (index < 2) {
+				return errors.Join(err, fmt.Errorf("follower %d counts repairs: %t, expected them only on the first two", index, isRepaired))
+			}
+		}
+		return nil
+	})
 
 	for _, node := range c.ListOtherNodes(followers[0]) {
 		requireNoError(t, harness.CorruptFiles(getArchiveDirectory(node), "*"))
@@ -210,8 +221,8 @@ func TestLostArchiveFileRefusesItsResendsUntilItIsDropped(t *testing.T) {
 	}
 	_, name, _ := strings.Cut(lostName, "-")
 	c.waitForOutput(name, "status")
-	c.waitForResponse(c.Nodes[0].APIURL+"/", 200, name)
-	c.waitForResponse(c.Nodes[0].APIURL+"/metrics", 200, "wqkv_archive_unavailable_files 1")
+	c.waitForResponse(c.Nodes[0].APIURL+"/", http.StatusOK, name)
+	c.waitForResponse(c.Nodes[0].APIURL+"/metrics", http.StatusOK, "wqkv_archive_unavailable_files 1")
 
 	// countFailedResends fails the test for any answer but the first outcome or expectedErr.
 	countFailedResends := func(expectedErr error) (count int) {

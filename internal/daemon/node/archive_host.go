@@ -34,7 +34,11 @@ type archiveHost struct {
 	// progressTimeout ends a fetch that receives nothing.
 	progressTimeout time.Duration
 	// listedBytes is the size of the files that the node's replicas should have. The event loop sets it.
-	listedBytes           atomic.Int64
+	listedBytes atomic.Int64
+	// savingBytes is the size of the files that are being saved, which the free space does not show yet.
+	savingBytes atomic.Int64
+	// repairCount counts the damaged or removed files that a fetch has replaced.
+	repairCount           atomic.Uint64
 	errors, damageReports logLimiter
 }
 
@@ -60,6 +64,9 @@ func (n *Node) openArchive() (err error) {
 func (n *Node) GetArchiveData(shard quorum.ShardID, name archive.Name) io.ReaderAt {
 	return n.archive.disk.GetData(archive.Key{Shard: shard, Name: name})
 }
+
+// CountArchiveRepairs returns how many damaged or removed archive files the node has replaced since its start.
+func (n *Node) CountArchiveRepairs() uint64 { return n.archive.repairCount.Load() }
 
 // StartArchiveJob implements engine.Host. The engine bounds the jobs of each kind, so none waits for another.
 func (l *eventLoop) StartArchiveJob(job *filesync.Job) {
@@ -87,10 +94,12 @@ func (d archiveDisk) GetData(key archive.Key) io.ReaderAt {
 // SaveFile leaves MinFreeDiskBytes to the log and the checkpoints.
 func (d archiveDisk) SaveFile(shard quorum.ShardID, descriptor *archive.Descriptor, source io.Reader) error {
 	n := d.node
+	savingBytes := n.archive.savingBytes.Add(descriptor.GetFileBytes())
+	defer n.archive.savingBytes.Add(-descriptor.GetFileBytes())
 	freeBytes, err := n.store.FreeBytes()
-	if err == nil && freeBytes-descriptor.GetFileBytes() < n.config.MinFreeDiskBytes {
-		err = fmt.Errorf("%w: an archive file needs %d bytes, and %d are free, of which min-free-disk keeps %d",
-			storage.ErrDiskFull, descriptor.GetFileBytes(), freeBytes, n.config.MinFreeDiskBytes)
+	if err == nil && freeBytes-savingBytes < n.config.MinFreeDiskBytes {
+		err = fmt.Errorf("%w: archive files need %d bytes, and %d are free, of which min-free-disk keeps %d",
+			storage.ErrDiskFull, savingBytes, freeBytes, n.config.MinFreeDiskBytes)
 	}
 	if err == nil {
 		n.config.Faults.DelayFlush(n.ctx)

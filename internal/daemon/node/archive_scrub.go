@@ -58,3 +58,11 @@ func (n *Node) reportArchiveDamage(keys []archive.Key, cause error) {
 		}
 	})
 }
+
+// noteArchiveRepair also covers the damage that a check or a merge has found, since the engine has no log.
+func (n *Node) noteArchiveRepair(key archive.Key) {
+	n.archive.repairCount.Add(1)
+	if n.archive.damageReports.allowEntry() {
+		n.logger.Error("replaced a damaged or missing archive file from a peer; check the disk", "shard", key.Shard, "file", key.Name.String())
+	}
+}

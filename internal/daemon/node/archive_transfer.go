@@ -40,7 +40,11 @@ var (
 func (l *eventLoop) FetchArchiveFile(fetch *filesync.Fetch) {
 	n := l.node
 	n.startTask(func() {
+		isRepair := !fetch.IsFilterOnly && n.archive.files.HasFile(fetch.GetKey())
 		err := n.fetchArchiveFile(fetch)
+		if isRepair && err == nil {
+			n.noteArchiveRepair(fetch.GetKey())
+		}
 		n.inbox.pushCall(func(e *engine.Engine) { e.CompleteArchiveFetch(fetch, err) })
 	})
 }

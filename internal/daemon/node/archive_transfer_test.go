@@ -131,7 +131,15 @@ func TestArchiveFileLeavesMinFreeDiskToTheLog(t *testing.T) {
 	if err := pair.receiver.fetchArchiveFile(pair.fetch); !errors.Is(err, storage.ErrDiskFull) {
 		t.Errorf("the fetch returned %v, expected ErrDiskFull", err)
 	}
-	pair.receiver.config.MinFreeDiskBytes = freeBytes - 2*pair.fetch.File.GetFileBytes()
+	pair.receiver.config.MinFreeDiskBytes = freeBytes - pair.fetch.File.GetFileBytes()*3/2
+	var concurrentErr error
+	_ = pair.receiver.archive.disk.SaveFile(4, pair.fetch.File, readerFunc(func([]byte) (int, error) {
+		concurrentErr = pair.receiver.fetchArchiveFile(pair.fetch)
+		return 0, io.EOF
+	})) // This save only occupies the space.
+	if !errors.Is(concurrentErr, storage.ErrDiskFull) {
+		t.Errorf("the fetch during another save returned %v, expected ErrDiskFull", concurrentErr)
+	}
 	requireNoError(t, pair.receiver.fetchArchiveFile(pair.fetch))
 	if keys := pair.receiver.archive.disk.ListKeys(); !slices.Equal(keys, []archive.Key{pair.fetch.GetKey()}) {
 		t.Errorf("the receiver has the files %v, expected one", keys)

@@ -29,6 +29,7 @@ func (s *server) readMetricsState(ctx context.Context) (state *metrics.NodeState
 	}
 	state.FreeDiskBytes, state.HasFlushMarker = s.node.GetFreeDiskBytes(), s.node.HasFlushMarker()
 	state.MemoryLimitBytes, state.MinFreeDiskBytes = s.node.GetResourceLimits()
+	state.ArchiveRepairCount = s.node.CountArchiveRepairs()
 	if state.Forecast, err = s.node.GetDiskForecast(ctx); err != nil {
 		return nil, err
 	}

@@ -23,6 +23,7 @@ func (s *NodeState) collectArchive(e emitter) {
 	e.emitGauge("archive_missing_files", "Archive files of which this node has no intact copy yet.", float64(total.MissingCount))
 	e.emitGauge("archive_missing_bytes", "Size of those files.", float64(total.MissingBytes))
 	e.emitGauge("archive_unavailable_files", "Missing files that no node within reach could provide; at most 100 per replica.", unavailableCount)
+	e.emitCounter("archive_repairs_total", "Damaged or removed archive files that this node has replaced from peers.", s.ArchiveRepairCount)
 	e.emitGauge("archive_tail_bytes", "Outcomes in memory that are not in an archive file yet.", float64(total.TailBytes))
 	e.emitGauge("shards_lacking_copies", "Shards that this node leads with an archive file on fewer replicas than it should be.", lackingCount)
 	e.emitGauge("shards_refusing_data", "Shards that this node leads and that refuse new data at a memory or disk limit.", refusingCount)

@@ -34,6 +34,7 @@ type NodeState struct {
 	MemoryLimitBytes    int64
 	FreeDiskBytes       int64
 	Forecast            node.DiskForecast
+	ArchiveRepairCount  uint64
 	HasFlushMarker      bool
 	MinFreeDiskBytes    int64
 	IsReady             bool
