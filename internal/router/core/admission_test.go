@@ -198,14 +198,22 @@ func TestOutageSharesResendsAndBlocksNoRead(t *testing.T) {
 }
 
 func TestTransferToAStoppedShardIsResentOnce(t *testing.T) {
+	expectOneResend(t, command.RefusalDestinationUnavailable)
+}
+
+func TestWriteToAnUnreadableArchiveIsResentOnce(t *testing.T) {
+	expectOneResend(t, command.RefusalArchiveUnreadable)
+}
+
+func expectOneResend(t *testing.T, refusal command.Refusal) {
 	f := newFixture(t)
 	for _, link := range f.links {
 		link.answer = answerWith(command.Result{Status: command.StatusRedirect, Leader: f.clusterMap.Shards[testShard].Members[0]})
 	}
-	f.links[0].answer = answerWith(command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalDestinationUnavailable, Message: "stopped"})
+	f.links[0].answer = answerWith(command.Result{Status: command.StatusUnavailable, Refusal: refusal, Message: "stopped"})
 	result := f.submitRequest(buildTransfer(), Options{Timeout: time.Second})
 	f.runFor(maxUnavailableBackoff + 2*maxPollInterval)
-	f.expectResult(result, command.StatusUnavailable, command.RefusalDestinationUnavailable)
+	f.expectResult(result, command.StatusUnavailable, refusal)
 	if count := f.links[0].requestCount; count != 2 {
 		t.Errorf("the leader received %d attempts, expected 2", count)
 	}
