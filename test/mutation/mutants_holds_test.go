@@ -39,7 +39,7 @@ func init() {
 		},
 		{
 			name: "hold_is_kept_with_closing_before_version_4", file: "core/kv/legacy/table.go",
-			original: "t.rules.hasVersion4Rules() && ", replacement: "",
+			original: "t.Rules.hasVersion4Rules() && ", replacement: "",
 			testPackage: "core/kv", testName: "TestHoldIsForgottenBeforeItsClosingOnlyBelowVersion4",
 		},
 		{

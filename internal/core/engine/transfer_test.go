@@ -32,7 +32,7 @@ func startPaymentCluster(t *testing.T, configure ...func(*engine.Options)) *paym
 }
 
 func startPaymentClusterAt(t *testing.T, version protocol.Version, configure ...func(*engine.Options)) *paymentCluster {
-	c := &paymentCluster{cluster: createCluster(t, append([]func(*engine.Options){enableArchive}, configure...)...)}
+	c := &paymentCluster{cluster: createCluster(t, configure...)}
 	c.clusterMap.ProtocolVersion = version
 	c.clusterMap.Shards = append(c.clusterMap.Shards, placement.Shard{Members: []quorum.NodeID{2, 3, 4, 5, 1}})
 	c.clusterMap.IdempotencyRetention = idempotencyRetention
@@ -47,9 +47,6 @@ func startPaymentClusterAt(t *testing.T, version protocol.Version, configure ...
 	c.Advance(settleDelay)
 	return c
 }
-
-// enableArchive lets a finite retention expire, which it does in files.
-func enableArchive(options *engine.Options) { options.Archive.TailBytes = 1 << 20 }
 
 // getKeyLifetime returns the time after which a record has expired, and by how much it may expire earlier.
 func (c *paymentCluster) getKeyLifetime() (lifetime, precision time.Duration) {

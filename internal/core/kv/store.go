@@ -80,7 +80,7 @@ func (s *Store) Apply(index uint64, encoded []byte, keyHash uint64, result *comm
 		s.applySetVersion(index, request.GetSetVersion())
 		return
 	}
-	s.hasHistory = true
+	s.noteHistory()
 	switch {
 	case !keys.IsWithinLimits(request.Key, request.Value) || len(request.Transfer.Destination) > command.MaxKeyBytes ||
 		request.Kind == command.Fence && request.GetFence().VersionFloor > command.MaxVersionFloor:

@@ -38,10 +38,18 @@ func (s *Store) GetConversionIndex() uint64 { return s.conversionIndex }
 func (s *Store) setLegacyRules() {
 	s.version = protocol.Version4
 	s.legacy = &legacy.Rules{Keys: s.keys, Outcomes: s.outcomes, Payments: s.payments, Secrets: &s.secrets, Restore: &s.restore}
-	s.table = legacy.NewTable(s.legacy)
+	s.table = &legacy.Table{Rules: s.legacy}
 	s.legacy.Table = s.table
 	s.outcomes.SetLegacyRules(s.table, &legacy.Identities{Outcomes: s.outcomes})
 	s.payments.SetLegacyRules(s.legacy)
+}
+
+// noteHistory precedes an entry other than a SetVersion, and follows a load. Until then the table is empty, and a new shard never calls it.
+func (s *Store) noteHistory() {
+	s.hasHistory = true
+	if s.legacy != nil {
+		s.outcomes.UseEarlierTable(s.table)
+	}
 }
 
 // raiseVersion selects the rules of version, and converts nothing.
@@ -66,10 +74,12 @@ func (s *Store) applySetVersion(index uint64, arguments command.SetVersionArgume
 	if !isNew {
 		s.keys.SuspectDeletions() // the earlier versions kept no such record
 	}
-	s.outcomes.ConvertToVersion5(arguments, s.table.GetFutureRequestHorizonMs())
+	var forgottenHoldHorizonMs int64
 	if s.hasHistory {
 		s.conversionIndex = index
+		forgottenHoldHorizonMs = s.table.GetFutureRequestHorizonMs()
 	}
+	s.outcomes.ConvertToVersion5(arguments, forgottenHoldHorizonMs)
 }
 
 // isNew reports that the shard has never had a key, a payment or an outcome. Unlike hasHistory, it is equal on all replicas.

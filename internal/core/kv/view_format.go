@@ -104,7 +104,6 @@ func ReadStore(input io.Reader) (*Store, error) {
 	}
 	var horizonMs, versionOffset, pageCount, bucketCount int64
 	store := NewStore()
-	store.hasHistory = true
 	if err := reader.ReadFields(&horizonMs, &versionOffset, &pageCount, &bucketCount); err != nil {
 		return nil, err
 	}

@@ -82,9 +82,8 @@ func (s *Store) readSections(reader *stateformat.BlockReader) error {
 }
 
 func (s *Store) finishLoad() error {
-	err := errors.Join(s.table.FinishLoad(), s.payments.FinishLoad())
-	s.outcomes.ReleaseEmptyTable()
-	return err
+	s.noteHistory()
+	return errors.Join(s.outcomes.FinishLoad(), s.payments.FinishLoad())
 }
 
 func (s *Store) loadSection(tag stateformat.SectionTag, fields *codec.Reader) {
@@ -102,8 +101,15 @@ func (s *Store) loadSection(tag stateformat.SectionTag, fields *codec.Reader) {
 	case stateformat.ShardClockSection:
 		s.payments.LoadClockMs(int64(fields.Count(math.MaxInt64)))
 	default:
-		if !s.keys.LoadSection(tag, fields) && !s.outcomes.LoadSection(tag, fields) && !s.payments.LoadSection(tag, fields) && !s.table.LoadSection(tag, fields) {
-			fields.Fail()
+		if !s.keys.LoadSection(tag, fields) && !s.outcomes.LoadSection(tag, fields) && !s.payments.LoadSection(tag, fields) {
+			s.loadTableSection(tag, fields)
 		}
+	}
+}
+
+func (s *Store) loadTableSection(tag stateformat.SectionTag, fields *codec.Reader) {
+	s.outcomes.UseEarlierTable(s.table)
+	if !s.table.LoadSection(tag, fields) {
+		fields.Fail()
 	}
 }

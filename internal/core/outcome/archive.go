@@ -58,8 +58,8 @@ func (s *State) isFreezeDue() bool {
 
 func (s *State) hasEarlierRecords() bool { return s.table != nil && s.table.GetSize().RecordCount > 0 }
 
-// ReleaseEmptyTable lets a shard of protocol version 5 do without an EarlierTable that has no records. It also follows a load.
-func (s *State) ReleaseEmptyTable() {
+// releaseEmptyTable lets a shard of protocol version 5 do without an EarlierTable that has no records.
+func (s *State) releaseEmptyTable() {
 	if s.legacy == nil && s.table != nil && !s.hasEarlierRecords() {
 		s.table.Clear()
 		s.table = nil
@@ -84,7 +84,7 @@ func (s *State) addEarlierRecords(records []Record) {
 	for _, record := range records {
 		s.appendOutcome(record.Identity, record.First, 0)
 	}
-	s.ReleaseEmptyTable()
+	s.releaseEmptyTable()
 }
 
 // ApplyFreeze reports false, and changes nothing, unless freeze names the next tail and there is something to freeze.

@@ -114,7 +114,7 @@ func (s *State) getTickDeadlineMs(retentionMs int64) int64 {
 // GetRetentionDeadlineMs returns the lowest clock at which AdvanceRetention has an effect, or math.MaxInt64.
 func (s *State) GetRetentionDeadlineMs(retentionMs int64) int64 {
 	switch {
-	case s.legacy != nil:
+	case s.legacy != nil && s.table != nil:
 		return s.legacy.GetRetentionDeadlineMs(retentionMs)
 	case retentionMs >= UnlimitedRetentionMs:
 		return math.MaxInt64
@@ -125,7 +125,7 @@ func (s *State) GetRetentionDeadlineMs(retentionMs int64) int64 {
 // GetRetentionEndMs returns the clock at which the oldest records expire, or math.MaxInt64.
 func (s *State) GetRetentionEndMs(retentionMs int64) int64 {
 	switch {
-	case s.legacy != nil:
+	case s.legacy != nil && s.table != nil:
 		return s.legacy.GetRetentionEndMs(retentionMs)
 	case retentionMs >= UnlimitedRetentionMs || len(s.seals) == 0:
 		return math.MaxInt64

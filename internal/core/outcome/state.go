@@ -40,7 +40,7 @@ type State struct {
 	// mayHaveUnkeyedRecords is false only if no key that has a secret has a record under an unkeyed identity.
 	mayHaveUnkeyedRecords bool
 	unkeyed               UnkeyedIdentities
-	// table is nil from protocol version 5 on, unless it has records.
+	// table is nil in a new state, and from protocol version 5 on unless it has records.
 	table EarlierTable
 	// legacy is nil from protocol version 5 on.
 	legacy LegacyRules

@@ -19,6 +19,8 @@ type EarlierTable interface {
 	// Clear frees a table that has no records left.
 	Clear()
 	GetSize() Size
+	// FinishLoad fails unless the sections that were loaded are complete.
+	FinishLoad() error
 	// OpenView returns the table's frozen state. clockMs is the shard's clock.
 	OpenView(clockMs int64) EarlierTableView
 }
@@ -57,9 +59,21 @@ type UnkeyedIdentities interface {
 // SetLegacyRules completes a new state, whose shard has not applied a SetVersion.
 func (s *State) SetLegacyRules(rules LegacyRules, unkeyed UnkeyedIdentities) {
 	s.legacy = rules
-	s.table = rules
 	s.unkeyed = unkeyed
 	s.mayHaveUnkeyedRecords = true
+}
+
+// UseEarlierTable precedes the first change of table, by an entry or by a load.
+func (s *State) UseEarlierTable(table EarlierTable) { s.table = table }
+
+// FinishLoad follows the last section of a view stream.
+func (s *State) FinishLoad() error {
+	if s.table == nil {
+		return nil
+	}
+	err := s.table.FinishLoad()
+	s.releaseEmptyTable()
+	return err
 }
 
 // DropLegacyRules makes the rules of protocol version 5 apply. It follows SetLegacyRules in a state that is converted or loaded.
@@ -78,7 +92,7 @@ func (s *State) ConvertToVersion5(arguments command.SetVersionArguments, forgott
 		s.earlierHoldHorizonMs = max(s.earlierHoldHorizonMs, s.GetAppliedRequestHorizonMs())
 	}
 	s.hasUndatedRecords = s.hasEarlierRecords()
-	s.ReleaseEmptyTable()
+	s.releaseEmptyTable()
 	// The keys that are already forgotten can be resent with a first_sent_at from now on. All were sent before
 	// this entry, so a horizon that wrong clocks or a restore have put in the future need refuse no new write.
 	s.sentHorizonMs = min(s.idempotencyHorizonMs, arguments.UnixMs)

@@ -19,7 +19,7 @@ func (t *Table) findFutureRequestHorizonMs(advance *command.AdvanceArguments) in
 	if !advance.GetWallTime().TracksRequestIDs {
 		return 0
 	}
-	return omitCoveredHorizon(t.rules.Outcomes.GetAppliedRequestHorizonMs(), advance.UnixMs)
+	return omitCoveredHorizon(t.Rules.Outcomes.GetAppliedRequestHorizonMs(), advance.UnixMs)
 }
 
 // omitCoveredHorizon returns requestHorizonMs, or 0 if it is at most MaxRequestIDLead after unixMs.
@@ -32,7 +32,7 @@ func omitCoveredHorizon(requestHorizonMs, unixMs int64) int64 {
 
 // mayHaveForgottenClosing reports whether the closing of a hold whose request ID has the timestamp requestMs may have expired.
 func (t *Table) mayHaveForgottenClosing(requestMs int64) bool {
-	return requestMs-command.MaxRequestIDLead.Milliseconds() < t.rules.Outcomes.GetIdempotencyHorizonMs() || requestMs < t.futureRequestHorizonMs
+	return requestMs-command.MaxRequestIDLead.Milliseconds() < t.Rules.Outcomes.GetIdempotencyHorizonMs() || requestMs < t.futureRequestHorizonMs
 }
 
 func (g *generations) hasFutureRequestIDs() bool {

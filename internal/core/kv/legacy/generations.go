@@ -113,7 +113,7 @@ func (t *Table) AdvanceRetention(advance command.AdvanceArguments, clockMs, unce
 }
 
 func (t *Table) expireGenerations(advance *command.AdvanceArguments, clockMs int64) {
-	outcomes := t.rules.Outcomes
+	outcomes := t.Rules.Outcomes
 	for clockMs >= t.getExpiryDeadlineMs(advance.RetentionMs) {
 		// Either reading of the wall clock may have been behind, so the later one counts.
 		sealedAtMs := max(t.seals[0].unixMs, advance.UnixMs-advance.RetentionMs)

@@ -76,11 +76,8 @@ type Table struct {
 	recordCount, dataBytes, capacityBytes int64
 	// loadingCount is the segment count that a view stream has announced.
 	loadingCount int
-	rules        *Rules
+	Rules        *Rules
 }
-
-// NewTable returns an empty table for the store of rules.
-func NewTable(rules *Rules) *Table { return &Table{rules: rules} }
 
 // FindOutcome implements outcome.EarlierTable.
 func (t *Table) FindOutcome(id outcome.Identity) (first outcome.First, found bool) {
@@ -183,7 +180,7 @@ func (g *generations) hasUnexpiredPartner(record retainedOutcome, segment []byte
 }
 
 func (t *Table) isInTransit(id outcome.Identity) bool {
-	_, found := t.rules.Payments.FindTransferOutcome(id)
+	_, found := t.Rules.Payments.FindTransferOutcome(id)
 	return found
 }
 
@@ -194,7 +191,7 @@ func (t *Table) rebuildSegment(index int, sources ...[]byte) {
 	for _, source := range sources {
 		for current := range iterateRetained(source) {
 			if linearhash.FindSegmentIndex(current.getHash(), len(t.segments)) == index &&
-				(!t.isExpired(current.getGeneration()) || t.rules.hasVersion4Rules() && t.hasUnexpiredPartner(current, source, t.isInTransit)) {
+				(!t.isExpired(current.getGeneration()) || t.Rules.hasVersion4Rules() && t.hasUnexpiredPartner(current, source, t.isInTransit)) {
 				kept = append(kept, current...)
 			}
 		}

@@ -48,4 +48,4 @@ func appendDecoded(dst []outcome.Record, record retainedOutcome) []outcome.Recor
 }
 
 // Clear frees a table that has no records left.
-func (t *Table) Clear() { *t = Table{rules: t.rules} }
+func (t *Table) Clear() { *t = Table{Rules: t.Rules} }

@@ -28,7 +28,7 @@ type tableView struct {
 func (t *Table) OpenView(clockMs int64) outcome.EarlierTableView {
 	view := &tableView{
 		clockMs:     clockMs,
-		horizonMs:   t.rules.Outcomes.GetIdempotencyHorizonMs(),
+		horizonMs:   t.Rules.Outcomes.GetIdempotencyHorizonMs(),
 		generations: t.generations,
 		segments:    make([][]byte, len(t.segments)),
 	}
@@ -104,8 +104,8 @@ func (t *Table) LoadSection(tag stateformat.SectionTag, fields *codec.Reader) bo
 func (t *Table) loadClock(fields *codec.Reader) {
 	t.hasUnsealed = fields.Bool()
 	t.needsSweep = fields.Bool()
-	t.rules.Payments.LoadClockMs(int64(fields.Count(math.MaxInt64)))
-	t.rules.Outcomes.RaiseIdempotencyHorizon(int64(fields.Count(math.MaxInt64)))
+	t.Rules.Payments.LoadClockMs(int64(fields.Count(math.MaxInt64)))
+	t.Rules.Outcomes.RaiseIdempotencyHorizon(int64(fields.Count(math.MaxInt64)))
 	t.current = uint16(fields.Count(math.MaxUint16))
 	t.sweepCursor = fields.Count(math.MaxInt32)
 	t.loadingCount = fields.Count(math.MaxInt32)
@@ -133,7 +133,7 @@ func (t *Table) loadSegment(data []byte) bool {
 	return validBytes == len(data)
 }
 
-// FinishLoad follows the last section, and fails unless the table is complete.
+// FinishLoad implements outcome.EarlierTable.
 func (t *Table) FinishLoad() error {
 	if len(t.segments) != t.loadingCount || t.sweepCursor > len(t.segments) {
 		return fmt.Errorf("%w: the idempotency table has %d segments, expected %d", stateformat.ErrCorrupt, len(t.segments), t.loadingCount)
