@@ -36,7 +36,8 @@ the next turn, and made that caller's `Put` fail. Its time of arrival is now the
 
 A fixed 2 ms, as for a commit, would double every read on disks that all take 5 ms, and so make them slower. Each node therefore has a moving average of its latency, and the age of its oldest unanswered request, both for one second.
 The leader waits for twice the best peer's figure. With every disk at 10 ms, 300 searches take fewer than 330 reads (`TestEquallySlowDisksAreHedgedRarely`).
-A peer that lacks the files answers fastest, so a failure counts as 100 ms.
+That was not enough while the CPUs were saturated: in one run, 98,000 searches sent 133,000 requests to peers, and did 3.5 reads each instead of 2.3. So hedges now have a budget, of one per four searches.
+Its effect on such a run was not measured. A peer that lacks the files answers fastest, so a failure counts as 100 ms.
 
 ## The cost of the filters
 
@@ -76,7 +77,14 @@ Five real nodes and the load generator shared those three CPUs, with tails of 64
 | 140 s | 5,002/s in the last 20 s, with 2.4 reads per write. Between seconds 44 and 59, 13,033 writes were refused, nearly all at the limit of searches; the likely cause is the machine's load. Until second 120 there was a request to a peer for every second search, and still only 2.3 reads per search |
 | 70 s | 4,999/s, and none failed |
 
-Every balance was right, and all 21,017 resends got their first outcome. The p99 of 55 and 191 ms says nothing on such a machine, and was not compared with that of a run with all filters.
+Every balance was right, and all 21,017 resends got their first outcome. Then three runs of 50 s with all filters alternated with three that had 64 KiB, under a tenth. These are their last 20 s, before hedges had a budget:
+
+| Filters | `Add`s per second | p99, ms | CPU seconds of the five nodes in 19 s | Reads per search |
+|---|---|---|---|---|
+| All | 5,000; 5,001; 5,000 | 30; 33; 15 | 26; 25; 28 | |
+| Under a tenth | 4,259; 5,007; 5,006 | refusals; 86; 44 | 37; 35; 35 | 3.5; 2.3; 2.3 |
+
+**So on shared, saturated CPUs the p99 was 2.6 to 3 times that with filters, where the aim is 1.5,** and the reads added about 100 µs of CPU time per write. `bench/archive/run.py cold` measures it on an idle machine.
 
 In the leader's profile a read takes 43 µs of CPU time: 21 in `pread`, and most of the rest to name, open and close the file. Keeping files open would save a fifth of that leader's time while it has few.
 But the hash selects the file, so with the 12,000 files of the merchant's month a cache of descriptors would rarely hit. It was not built.

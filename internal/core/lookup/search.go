@@ -21,6 +21,10 @@ const (
 	minHedgeDelay = 2 * time.Millisecond
 	// resendInterval replaces the requests that a reset connection or a full queue has lost.
 	resendInterval = 200 * time.Millisecond
+	// In an overload every request is late, and hedges would add to it. So searchesPerHedge searches pay for one,
+	// after a burst that covers the searches in flight at the onset of a stall. A resend is free.
+	searchesPerHedge = 4
+	maxHedgeDebt     = 1024 * searchesPerHedge
 )
 
 // Search is a check that waits for reads.
@@ -54,6 +58,8 @@ type searchSet struct {
 	lastID        uint64
 	// dueAt is not after any hedgeAt.
 	dueAt time.Duration
+	// hedgeDebt is the number of further searches that would pay for all hedges so far.
+	hedgeDebt int
 }
 
 // StartSearch reports false if the node has too many. Otherwise it calls finish exactly once, by deadline, and never
@@ -64,6 +70,7 @@ func (n *Node) StartSearch(search *Search, deadline time.Duration, finish func(R
 		return false
 	}
 	n.counters.Searches++
+	n.hedgeDebt = max(n.hedgeDebt-1, 0)
 	n.lastID++
 	search.id = n.lastID
 	search.deadline = deadline
@@ -90,7 +97,17 @@ func (n *Node) RunTimers() {
 		}
 	}
 	for _, search := range due {
-		n.advanceSearch(search)
+		freeAt := min(search.askedAt+resendInterval, search.deadline)
+		switch {
+		case now >= freeAt:
+			n.advanceSearch(search)
+		case n.hedgeDebt < maxHedgeDebt:
+			n.hedgeDebt += searchesPerHedge
+			n.advanceSearch(search)
+		default:
+			search.hedgeAt = freeAt
+			n.dueAt = min(n.dueAt, freeAt)
+		}
 	}
 }
 

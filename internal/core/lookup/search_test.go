@@ -178,3 +178,21 @@ func TestStalledDiskBoundsItsJobsAndTheRequestsOfPeers(t *testing.T) {
 		t.Fatalf("the node has started %d jobs and done %d reads for %d requests", jobCount, readCount, requestCount)
 	}
 }
+
+// In an overload every request is late, and each hedge adds to it.
+func TestHedgesAddABoundedPartToTheReads(t *testing.T) {
+	h := newHost(t, 0)
+	h.members = []quorum.NodeID{self, 2, 3, 4, 5}
+	h.addFile(1, 10)
+	for range lookup.MaxSearches {
+		h.startSearch(h.buildQuery(1, 7))
+	}
+	h.advance(150 * time.Millisecond)
+	if hedgeCount := len(h.sent); hedgeCount == 0 || hedgeCount > lookup.MaxSearches/2 {
+		t.Fatalf("%d late searches sent %d requests to peers, expected at most half as many", lookup.MaxSearches, hedgeCount)
+	}
+	h.advance(100 * time.Millisecond)
+	if requestCount := len(h.sent); requestCount < lookup.MaxSearches {
+		t.Fatalf("%d searches sent %d requests to peers in 250 ms, expected each to have asked one", lookup.MaxSearches, requestCount)
+	}
+}
