@@ -34,6 +34,7 @@ var (
 		{"crashes after archive steps", func(c *cluster) { setTemporarily(c, &c.archiveCrashPercent, pick(c.random, 2, 10)) }},
 		{"handover to a lagging member", (*cluster).handOverToLaggingMember},
 		{"holder drained beside members without files", (*cluster).drainHolder},
+		{"read-only", (*cluster).refuseNewWrites},
 		{"scrub", func(c *cluster) { c.scrubArchive(c.drawVictim()) }},
 	}
 )
@@ -49,6 +50,7 @@ type archiveFaultState struct {
 func (c *cluster) configureArchive(s *scenario) {
 	s.hasTinyArchive = true
 	s.options.Archive = c.drawArchiveOptions()
+	s.options.MaxTailBytes = pick(c.random, 2<<10, s.options.MaxTailBytes, s.options.MaxTailBytes)
 	s.variesArchiveOptions = c.drawPercent(25)
 	s.keyedPercent = pick(c.random, 30, 80, 80)
 	s.undatedPercent = pick(c.random, 0, 30, 70)
@@ -71,7 +73,7 @@ func (c *cluster) drawArchiveOptions() filesync.Options {
 	options := filesync.DefaultOptions()
 	options.TailBytes = pick[int64](c.random, 1, 150, 150, 600)
 	options.TailBudgetBytes = pick[int64](c.random, 300, 1<<20, 1<<20)
-	options.FilterBytes = pick[int64](c.random, 0, 100, 400, 8<<10, 1<<20)
+	options.FilterBytes = pick[int64](c.random, 0, 100, 400, 1<<10, 4<<10, 1<<20)
 	options.MergedFileBytes = pick(c.random, 16<<10, 32<<10, 1<<20)
 	options.TierRunCount = 4
 	options.CopyBytesPerSecond = pick[int64](c.random, 256<<10, 64<<20)
@@ -234,14 +236,26 @@ func (c *cluster) scrubArchive(n *node) {
 	}
 }
 
-// changeRetention does what `wqkv settings set` does.
+// changeSetting does what `wqkv settings set` does.
+func (c *cluster) changeSetting(name, value string) {
+	next, err := c.clusterMap.ChangeSettings(map[string]string{name: value}, true)
+	requireNoError("set "+name, err)
+	c.spreadMap(next)
+}
+
 func (c *cluster) changeRetention() {
+	if c.clusterMap.Supports(protocol.Version5) {
+		retention := pick(c.random, placement.UnlimitedRetention, shortRetention, 2*shortRetention)
+		c.minRetention = min(c.minRetention, retention)
+		c.changeSetting("idempotency_retention", placement.FormatRetention(retention))
+	}
+}
+
+// refuseNewWrites makes the leaders decide from a check whether a write is a resend.
+func (c *cluster) refuseNewWrites() {
 	if !c.clusterMap.Supports(protocol.Version5) {
 		return
 	}
-	retention := pick(c.random, placement.UnlimitedRetention, shortRetention, 2*shortRetention)
-	next, err := c.clusterMap.ChangeSettings(map[string]string{"idempotency_retention": placement.FormatRetention(retention)}, true)
-	requireNoError("change the retention", err)
-	c.minRetention = min(c.minRetention, retention)
-	c.spreadMap(next)
+	c.changeSetting("read_only", "true")
+	c.scheduleRepair(func() { c.changeSetting("read_only", "false") })
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -45,6 +46,11 @@ func (o *shardOracle) findUnfinishedFile() string {
 	if leader == nil || status.Frozen != nil || status.IsFreezeDue || status.TailBytes >= leader.options.Archive.TailBytes {
 		return fmt.Sprintf("shard %d has no leader, or a tail that is frozen (%t) or due, with %d bytes", o.id, status.Frozen != nil, status.TailBytes)
 	}
+	// Without filters every run is old.
+	readCount := len(slices.Collect(status.Catalog.ListFiles(archive.Range{})))
+	if leader.options.Archive.FilterBytes == 0 && readCount > archive.MaxOldRuns {
+		return fmt.Sprintf("a check of shard %d reads %d files, expected at most %d", o.id, readCount, archive.MaxOldRuns)
+	}
 	config := o.getLastCommitted().config
 	for _, file := range o.listed {
 		holders := c.findGoodCopies(file)
@@ -66,6 +72,9 @@ func (o *shardOracle) isIntended(id quorum.NodeID) bool {
 func (p *process) findLeakedFile() string {
 	if p.archiveTaskCount > 0 {
 		return fmt.Sprintf("%s has %d archive jobs", p.name, p.archiveTaskCount)
+	}
+	if filterBytes := p.engine.GetStatus().Lookups.FilterBytes; filterBytes > p.options.Archive.FilterBytes {
+		return fmt.Sprintf("%s has %d bytes of filters, expected at most %d", p.name, filterBytes, p.options.Archive.FilterBytes)
 	}
 	for _, path := range p.fs.ListPaths() {
 		if isArchivePath(path) && !slices.ContainsFunc(p.cluster.shards, func(shard *shardOracle) bool { return shard.mayKeepFile(p, path) }) {

@@ -87,6 +87,12 @@ func (c *cluster) runFaultPhase() {
 	}
 	c.synchronizeClocks()
 	c.restartFailedNodes()
+	// The quorum phase isolates nodes, which could keep the end of read_only from the others.
+	for _, n := range c.nodes {
+		if n.process.clusterMap != nil && n.process.clusterMap.IsReadOnly {
+			n.adoptMap(c.clusterMap)
+		}
+	}
 }
 
 func (c *cluster) repeatWhileInjecting(meanInterval time.Duration, action func()) {

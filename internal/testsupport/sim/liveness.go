@@ -106,9 +106,13 @@ func (c *cluster) startLivenessCheck(target *key, kind quorum.Kind, receivers no
 
 // startKeyedLivenessCheck is like startLivenessCheck for writes that need a check of the archive.
 func (c *cluster) startKeyedLivenessCheck(target *key, receivers nodeSet) (isDone *bool) {
+	return c.repeatUntilDefinite(target, buildKeyedLivenessWrite(), receivers)
+}
+
+func buildKeyedLivenessWrite() command.Command {
 	request := livenessCommands[quorum.Write]
 	request.Flags |= command.FlagIdempotencyKey
-	return c.repeatUntilDefinite(target, request, receivers)
+	return request
 }
 
 func (c *cluster) repeatUntilDefinite(target *key, request command.Command, receivers nodeSet) (isDone *bool) {

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"bunting.example/wqkv/internal/core/filesync"
+	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/daemon/storage/memfs"
 )
@@ -43,6 +45,8 @@ var outages = []outage{
 var extendedOutages = []outage{
 	{name: "slow state copy", inject: (*cluster).copyStateSlowly, configure: func(s *scenario) {
 		s.options.RetainedLogBytes, s.requestInterval, s.defersStateLoads = 128, 100*millisecond, true
+		// The backlog is a multiple of RetainedLogBytes, which the entries of tiny files would exceed.
+		s.keyedPercent, s.options.Archive = 0, filesync.DefaultOptions()
 	}},
 	{name: "stale hub", inject: (*cluster).connectOnlyStaleHub},
 	{name: "stale hub behind a compaction", inject: (*cluster).connectOnlyStaleHub, configure: func(s *scenario) { s.options.RetainedLogBytes = 128 }},
@@ -61,6 +65,9 @@ func RunOutage(seed uint64, trace io.Writer) (Result, error) {
 		s := buildProductionScenario(replicaCount, replicaCount, 1)
 		s.zoneCount, s.options.RecoveryTimeout = pick(c.random, 1, 3, 3), outageRecoveryTimeout
 		s.clientCount, s.routerCount, s.keyCount, s.readPercent, s.requestInterval = 1, 1, 2, 50, pick(c.random, 100*millisecond, time.Second)
+		s.keyedPercent = 80
+		s.options.Archive = c.drawArchiveOptions()
+		s.settings.IdempotencyRetention = placement.UnlimitedRetention
 		if selected.configure != nil {
 			selected.configure(&s)
 		}
@@ -72,15 +79,16 @@ func RunOutage(seed uint64, trace io.Writer) (Result, error) {
 	}))
 }
 
-// requireProgress requires a write and a read through a new router among healthy, unless those lack a write quorum.
+// requireProgress requires a read, and writes with and without an idempotency key, through a new router among healthy, unless those lack a write quorum.
 func (c *cluster) requireProgress(name string, shard *shardOracle, healthy nodeSet) {
 	c.tracef("%s: %v are healthy", name, c.describeNodes(healthy))
 	r := c.newRouter(pick(c.random, c.listNodes(healthy)...), nil, time.Minute)
 	hasWritten := c.startRouterLivenessCheck(r, c.keys[0], livenessCommands[quorum.Write])
+	hasChecked := c.startRouterLivenessCheck(r, c.keys[0], buildKeyedLivenessWrite())
 	hasRead := c.startRouterLivenessCheck(r, c.keys[0], livenessCommands[quorum.Read])
 	c.runUntil(outageProgressTimeout, func() string {
 		switch {
-		case *hasWritten && *hasRead:
+		case *hasWritten && *hasChecked && *hasRead:
 			c.count("progress: " + name)
 		case !c.hasLiveQuorums(shard, quorum.Write, healthy):
 			c.count("no healthy quorum: " + name)
@@ -113,6 +121,17 @@ func (c *cluster) waitForStableTable(shard *shardOracle, excluded nodeSet) {
 			return excluded.has(n) || n.process.replicas[shard.id].Recovering
 		}) {
 			return fmt.Sprintf("shard %d has no stable table without %v", shard.id, c.describeNodes(excluded))
+		}
+		return ""
+	})
+}
+
+// waitForCopies waits for the leader's word that a write quorum has all files, as `wqkv status --check` does.
+func (c *cluster) waitForCopies(shard *shardOracle) {
+	c.runUntil(progressTimeout, func() string {
+		leader := c.findLeader(shard)
+		if leader == nil || leader.engine.InspectReplica(shard.id).GetFiles().GetStatus().LacksCopies {
+			return fmt.Sprintf("shard %d has no leader, or lacks copies of its files", shard.id)
 		}
 		return ""
 	})
@@ -168,6 +187,7 @@ func (c *cluster) killMembersInTurn(shard *shardOracle) nodeSet {
 	var dead nodeSet
 	for _, victim := range c.drawMembers(shard) {
 		c.waitForStableTable(shard, dead)
+		c.waitForCopies(shard)
 		dead |= c.killNodes([]*node{victim})
 	}
 	return ^dead
