@@ -46,6 +46,9 @@ type Config struct {
 	// MaxInFlight bounds the unfinished operations, with a further quarter for shards that have few; further ones fail with
 	// ErrResourceExhausted. Each KiB of a value counts as one more. Default: 131,072.
 	MaxInFlight int
+	// LoopCount bounds the goroutines that serve the connections and run the callbacks. The default is one for every
+	// four cores. A program that starts its operations from callbacks needs the least CPU time with 1, and a Client per core.
+	LoopCount int
 	// DisableHedging sends reads to the leader however slow it is. It saves the
 	// hedged requests and exposes reads to a slow node, so it is for comparisons
 	// only: see journal/client-routing.md.
@@ -72,8 +75,9 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	if len(config.Endpoints) == 0 {
 		return nil, &Error{Class: ErrInvalidArgument, Message: "Config.Endpoints is empty"}
 	}
-	if config.Timeout < 0 || config.MaxInFlight < 0 {
-		message := fmt.Sprintf("Config.Timeout is %v and Config.MaxInFlight is %d; neither may be negative", config.Timeout, config.MaxInFlight)
+	if config.Timeout < 0 || config.MaxInFlight < 0 || config.LoopCount < 0 {
+		const format = "Config.Timeout is %v, Config.MaxInFlight is %d and Config.LoopCount is %d; none may be negative"
+		message := fmt.Sprintf(format, config.Timeout, config.MaxInFlight, config.LoopCount)
 		return nil, &Error{Class: ErrInvalidArgument, Message: message}
 	}
 	clusterID, err := identity.ParseClusterID(config.ClusterID)
@@ -90,6 +94,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 			Dialer:         transport.Dialer{TLS: config.TLS},
 			Timeout:        config.Timeout,
 			MaxInFlight:    config.MaxInFlight,
+			LoopCount:      config.LoopCount,
 			DisableHedging: config.DisableHedging,
 		}),
 		timeout:      config.Timeout,

@@ -3,11 +3,13 @@ package router
 import (
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/network/identity"
+	"bunting.example/wqkv/internal/network/poll"
 	"bunting.example/wqkv/internal/network/transport"
 )
 
@@ -26,7 +28,15 @@ func (r *Router) dialNode(id quorum.NodeID) (*transport.Conn, error) {
 	if r.config.Dial != nil {
 		return r.config.Dial(ctx, node)
 	}
-	return identity.NewTarget(r.GetMap(), node).DialSession(ctx, r.config.Dialer, http.Header{})
+	dialer := r.config.Dialer
+	dialer.Wrap = func(socket net.Conn) net.Conn {
+		socket = poll.WrapConn(socket)
+		if r.config.Dialer.Wrap != nil {
+			return r.config.Dialer.Wrap(socket)
+		}
+		return socket
+	}
+	return identity.NewTarget(r.GetMap(), node).DialSession(ctx, dialer, http.Header{})
 }
 
 // CountAnswers returns how many attempts the nodes have answered with a result or with their overload.

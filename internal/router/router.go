@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -39,6 +40,9 @@ type Config struct {
 	MaxInFlight int
 	// IdleTimeout is how long an unused connection stays open.
 	IdleTimeout time.Duration
+	// LoopCount bounds the goroutines that serve the connections. 0 selects one for every four cores. With 1, an operation
+	// that a callback or RunOnLoop submits stays on one core, but that core limits the router: see journal/client-cpu.md.
+	LoopCount int
 	// DisableHedging sends reads to the leader however slow it is, one attempt at
 	// a time. It saves the hedges, at most a fifth of the reads, and exposes reads
 	// to a slow node, so it is for comparisons only: see journal/client-routing.md.
@@ -56,6 +60,7 @@ type Router struct {
 	workers     sync.WaitGroup
 
 	core          *core.Core
+	loops         loopSet
 	tickRequests  chan struct{}
 	fetcher       mapFetcher
 	watcher       mapWatcher
@@ -70,6 +75,7 @@ func New(config Config) *Router {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	config.MaxInFlight = cmp.Or(config.MaxInFlight, DefaultMaxInFlight)
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
+	config.LoopCount = cmp.Or(config.LoopCount, max(runtime.GOMAXPROCS(0)/coresPerLoop, 1))
 	config.Dialer.TLS = selectTLS(&config)
 	r := &Router{
 		config:       config,
@@ -100,13 +106,15 @@ func (r *Router) Close() {
 	r.workers.Wait()
 }
 
-// startWorker runs work on a goroutine that Close waits for, unless the router is closed.
-func (r *Router) startWorker(work func()) {
+// startWorker runs work on a goroutine that Close waits for, or returns false if the router is closed.
+func (r *Router) startWorker(work func()) bool {
 	r.workerMutex.Lock()
 	defer r.workerMutex.Unlock()
-	if r.ctx.Err() == nil {
-		r.workers.Go(work)
+	if r.ctx.Err() != nil {
+		return false
 	}
+	r.workers.Go(work)
+	return true
 }
 
 // now returns the monotonic time of the core.

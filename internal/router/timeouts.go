@@ -10,9 +10,11 @@ const (
 	defaultIdleTimeout = time.Minute
 	// dialTimeout allows a TLS handshake and the upgrade with a node that is 800 ms slow.
 	dialTimeout = 4 * time.Second
-	// pacedFrameInterval is a busy connection's pause after each frame. Without it,
+	// maxLoopWait is how late an idle loop closes a socket that accepts nothing.
+	maxLoopWait = 10 * time.Second
+	// pacedRoundInterval separates the rounds of a busy loop. Without it,
 	// a busy client sends five requests per frame: see journal/client-cpu.md.
-	pacedFrameInterval = 300 * time.Microsecond
+	pacedRoundInterval = 300 * time.Microsecond
 	// maxScanDuration keeps a Scan of a rare prefix well within DefaultTimeout.
 	maxScanDuration = time.Second
 )

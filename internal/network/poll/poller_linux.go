@@ -2,11 +2,8 @@ package poll
 
 import (
 	"errors"
-	"maps"
-	"net"
 	"os"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,15 +25,10 @@ const (
 // takes the slot back, and its monitor thread then polls every 20 µs: a third of a lightly
 // loaded node's CPU time. The runtime's preemption signal still interrupts a raw call.
 type Poller struct {
-	// epoll has every socket, and promptEpoll those that are not deferred. Both have wakeEvent.
-	epoll, promptEpoll, wakeEvent int
-	state                         atomic.Int32
-	events                        [128]unix.EpollEvent
-	sweepAt                       time.Time
-
-	// mutex guards sockets, which is nil once the descriptors are closed.
-	mutex   sync.RWMutex
-	sockets map[int32]*Socket
+	*Set
+	// wakeEvent is in both epoll instances.
+	wakeEvent int
+	state     atomic.Int32
 }
 
 // New returns a poller with no sockets.
@@ -44,7 +36,7 @@ func New() (*Poller, error) {
 	epoll, epollErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	promptEpoll, promptErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	wakeEvent, eventErr := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	p := &Poller{epoll: epoll, promptEpoll: promptEpoll, wakeEvent: wakeEvent, sockets: map[int32]*Socket{}}
+	p := &Poller{Set: newSet(epoll, promptEpoll), wakeEvent: wakeEvent}
 	adjustMaxProcs(1)
 	// Edge triggering reports every write, so the counter need never be read.
 	addErr := p.control(unix.EPOLL_CTL_ADD, wakeEvent, unix.EPOLLIN|unix.EPOLLET, Prompt)
@@ -112,87 +104,17 @@ func (p *Poller) WaitPrompt(timeout time.Duration) bool {
 }
 
 func (p *Poller) serveSockets(epoll, timeoutMs, deferredReadBytes int) {
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), uintptr(timeoutMs), 0, 0)
-	if errno != 0 {
-		count = 0 // the runtime's preemption signal
-	}
+	count := p.collectEvents(epoll, timeoutMs)
 	p.state.Store(stateWoken)
-	for _, event := range p.events[:count] {
-		p.mutex.RLock()
-		socket := p.sockets[event.Fd]
-		p.mutex.RUnlock()
-		if socket != nil {
-			socket.handleEvents(event.Events, deferredReadBytes)
-		}
-	}
-	if now := time.Now(); now.After(p.sweepAt) {
-		p.sweepAt = now.Add(time.Second)
-		for _, socket := range p.listSockets() {
-			socket.closeIfStalled(now)
-		}
-	}
+	p.serveEvents(count, deferredReadBytes)
 	p.state.Store(stateRunning)
-}
-
-func (p *Poller) listSockets() []*Socket {
-	p.mutex.RLock()
-	defer p.mutex.RUnlock()
-	return slices.Collect(maps.Values(p.sockets))
-}
-
-func (p *Poller) addSocket(descriptor int, socket *Socket) error {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.sockets == nil {
-		return net.ErrClosed
-	}
-	err := p.control(unix.EPOLL_CTL_ADD, descriptor, 0, socket.priority)
-	if err == nil {
-		p.sockets[int32(descriptor)] = socket
-	}
-	return err
-}
-
-func (p *Poller) modifySocket(descriptor int, events uint32, priority Priority) error {
-	p.mutex.RLock()
-	defer p.mutex.RUnlock()
-	if p.sockets == nil {
-		return net.ErrClosed
-	}
-	return p.control(unix.EPOLL_CTL_MOD, descriptor, events, priority)
-}
-
-// control applies operation to the epoll instances that serve priority.
-func (p *Poller) control(operation, descriptor int, events uint32, priority Priority) error {
-	event := &unix.EpollEvent{Events: events, Fd: int32(descriptor)}
-	err := unix.EpollCtl(p.epoll, operation, descriptor, event)
-	if priority == Prompt {
-		err = errors.Join(err, unix.EpollCtl(p.promptEpoll, operation, descriptor, event))
-	}
-	return err
-}
-
-func (p *Poller) removeSocket(descriptor int, priority Priority) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.sockets != nil {
-		// Closing is not enough while a forked child still has the descriptor.
-		_ = p.control(unix.EPOLL_CTL_DEL, descriptor, 0, priority)
-		delete(p.sockets, int32(descriptor))
-	}
 }
 
 // Close closes the poller and its sockets. Wait must have returned.
 func (p *Poller) Close() {
-	p.mutex.Lock()
 	adjustMaxProcs(-1)
-	sockets := p.sockets
-	p.sockets = nil
+	p.closeSockets()
 	unix.Close(p.epoll)
 	unix.Close(p.promptEpoll)
 	unix.Close(p.wakeEvent)
-	p.mutex.Unlock()
-	for _, socket := range sockets {
-		socket.Close()
-	}
 }

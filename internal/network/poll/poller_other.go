@@ -8,7 +8,16 @@ import (
 )
 
 // Poller only waits for Wake on this system.
-type Poller struct{ woken chan struct{} }
+type Poller struct {
+	*Set
+	woken chan struct{}
+}
+
+// NestedPoller is the same as a Poller on this system.
+type NestedPoller = Poller
+
+// Set is always empty on this system.
+type Set struct{}
 
 // Socket is never created on this system.
 type Socket struct{ net.Conn }
@@ -16,7 +25,9 @@ type Socket struct{ net.Conn }
 func New() (*Poller, error)                       { return &Poller{woken: make(chan struct{}, 1)}, nil }
 func WrapConn(conn net.Conn) net.Conn             { return conn }
 func Sleep(duration time.Duration)                { time.Sleep(duration) }
-func (*Poller) Attach(net.Conn, Priority) *Socket { return nil }
+func NewNested() (*NestedPoller, error)           { return New() }
+func Pause(duration time.Duration)                { time.Sleep(duration) }
+func (*Set) Attach(net.Conn, Priority) *Socket    { return nil }
 func (*Poller) ServeBriefly()                     {}
 func (*Poller) Close()                            {}
 func (*Socket) Watch(func(), int) <-chan struct{} { return nil }

@@ -25,7 +25,7 @@ const (
 // is attached to a Poller; from then on neither Read nor Write blocks.
 type Socket struct {
 	net.Conn
-	poller       atomic.Pointer[Poller]
+	poller       atomic.Pointer[Set]
 	backlogBytes atomic.Int64
 	closed       chan struct{}
 
@@ -47,7 +47,7 @@ func WrapConn(conn net.Conn) net.Conn { return &Socket{Conn: conn, descriptor: -
 
 // Attach takes the Socket under conn away from the Go runtime's poller, which would otherwise
 // wake a thread for every packet. No read or write may be in progress. It returns nil if conn has no open Socket.
-func (p *Poller) Attach(conn net.Conn, priority Priority) *Socket {
+func (p *Set) Attach(conn net.Conn, priority Priority) *Socket {
 	s, found := FindLayer[*Socket](conn)
 	if !found {
 		return nil

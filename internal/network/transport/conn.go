@@ -29,9 +29,6 @@ type Conn struct {
 	network     net.Conn
 	polled      *polledStream
 	startWriter sync.Once
-
-	writeBuffer   []byte
-	writeRecycler Recycler
 }
 
 // newConn takes over stream, and the bytes that the handshake read ahead into buffered.
@@ -63,17 +60,6 @@ func (c *Conn) Send(payload []byte) bool {
 		c.startWriter.Do(func() { go c.writeBatches() })
 	}
 	return c.queue.pushFrame(payload)
-}
-
-// Write is Send for a caller that has a goroutine to block, which saves a wake-up. It has
-// one caller, which never uses Send. After an error the connection is closed.
-func (c *Conn) Write(payload []byte) bool {
-	if c.network == nil || len(payload) > maxFrameBytes {
-		return c.Send(payload)
-	}
-	frame := appendFrame(c.writeBuffer, payload, computeChecksum(payload))
-	c.writeBuffer = c.writeRecycler.Recycle(frame)
-	return c.writeChunks(frame)
 }
 
 // CountQueuedBytes returns the size of the frames that wait behind the write in progress.

@@ -11,6 +11,11 @@ import (
 	"bunting.example/wqkv/internal/network/poll"
 )
 
+// SocketSet is a poll.Poller or a poll.NestedPoller.
+type SocketSet interface {
+	Attach(conn net.Conn, priority poll.Priority) *poll.Socket
+}
+
 // queueCounter is a layer of a connection that contains unsent bytes.
 type queueCounter interface{ CountQueuedBytes() int }
 
@@ -28,7 +33,7 @@ type polledStream struct {
 
 // Attach makes Send write on its caller's goroutine, and Serve read on poller's, if the
 // connection was wrapped by package poll. Call it before any other method.
-func (c *Conn) Attach(poller *poll.Poller, priority poll.Priority) {
+func (c *Conn) Attach(poller SocketSet, priority poll.Priority) {
 	if c.network == nil {
 		return
 	}

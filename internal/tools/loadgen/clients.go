@@ -8,37 +8,57 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 )
 
-// A Go client handles each node's responses on one goroutine, and here that includes checking
-// and recording them. Above these loads the busiest such goroutine, not the cluster, is the limit.
+// A high load is divided among Go clients with one loop each, which submit, check and record their operations on one core.
 const (
-	ratePerClient        = 375_000
+	// ratePerClient leaves a loop idle for a third of the time. A busier one adds to the tail latency.
+	ratePerClient        = 190_000
 	concurrencyPerClient = 2048
-	coresPerClient       = 4
+	coresPerClient       = 2
 	// warmUpReadCount reads of different keys open a new client's connections.
 	warmUpReadCount = 64
 )
 
-// cloner is a Store that can open another like itself, with connections of its own.
-type cloner interface {
-	clone(ctx context.Context) (Store, error)
+// loopStore is a Store with one loop.
+type loopStore interface {
+	Store
+	// RunOnLoop runs task like a callback, and waits for it.
+	RunOnLoop(task func()) error
 }
 
-// openExtraClients returns the clients that share the load with store. The caller closes them, even on an error.
-func openExtraClients(ctx context.Context, config *Config, store Store) (extra []Store, err error) {
-	original, isCloner := store.(cloner)
-	clientCount := int(math.Ceil(config.Rate / float64(config.GeneratorCount) / ratePerClient))
+// loopStoreOpener is a Store that can open others like itself, each with one loop and connections of its own.
+type loopStoreOpener interface {
+	openLoopStore(ctx context.Context) (loopStore, error)
+}
+
+// countLoopStores returns 0 if one client with default settings carries the load.
+func countLoopStores(config *Config) int {
+	peakRate := config.Rate * max(config.Surge.Factor, 1) / float64(config.GeneratorCount)
+	clientCount := int(math.Ceil(peakRate / ratePerClient))
 	if config.Rate == 0 {
 		clientCount = config.Concurrency / concurrencyPerClient
 	}
-	for isCloner && len(extra)+1 < min(clientCount, runtime.GOMAXPROCS(0)/coresPerClient) {
-		opened, err := original.clone(ctx)
+	clientCount = min(clientCount, runtime.GOMAXPROCS(0)/coresPerClient)
+	if clientCount < 2 {
+		return 0
+	}
+	return clientCount
+}
+
+// openLoopStores returns the clients that carry the load instead of store, if any. The caller closes them, even on an error.
+func openLoopStores(ctx context.Context, config *Config, store Store) (opened []loopStore, err error) {
+	opener, ok := store.(loopStoreOpener)
+	if !ok {
+		return nil, nil
+	}
+	for range countLoopStores(config) {
+		added, err := opener.openLoopStore(ctx)
 		if err != nil {
-			return extra, err
+			return opened, err
 		}
-		extra = append(extra, opened)
+		opened = append(opened, added)
 		for index := range min(warmUpReadCount, config.KeyCount) {
-			execute(opened, &command.Command{Kind: command.Get, Key: config.appendKey(nil, index)})
+			execute(added, &command.Command{Kind: command.Get, Key: config.appendKey(nil, index)})
 		}
 	}
-	return extra, nil
+	return opened, nil
 }

@@ -21,9 +21,10 @@ type generator struct {
 	// abort ends ctx, and the run with its cause.
 	abort  context.CancelCauseFunc
 	config *Config
-	// stores are equivalent clients of the system under test.
-	stores []Store
-	ledger *ledger
+	// store is a client of the system under test. If there are loopStores, they carry the load instead.
+	store      Store
+	loopStores []loopStore
+	ledger     *ledger
 	// start is the beginning of the warm-up.
 	start    time.Duration
 	recorder recorder
@@ -39,9 +40,9 @@ type generator struct {
 	hasErrors atomic.Bool
 }
 
-func newGenerator(ctx context.Context, config *Config, stores []Store, ledger *ledger, start time.Duration) *generator {
+func newGenerator(ctx context.Context, config *Config, store Store, ledger *ledger, start time.Duration) *generator {
 	g := &generator{
-		config: config, stores: stores, ledger: ledger, start: start,
+		config: config, store: store, ledger: ledger, start: start,
 		readRanks:        newZipfSampler(config.KeyCount, readExponent),
 		writeRanks:       newZipfSampler(config.KeyCount, writeExponent),
 		permutation:      newRankPermutation(config.KeyCount),
@@ -83,7 +84,7 @@ func (g *generator) generateLoad() error {
 func (g *generator) watchCredential() {
 	for timeutil.Sleep(g.ctx, time.Second) {
 		if g.hasErrors.Swap(false) {
-			result := execute(g.stores[0], &command.Command{Kind: command.Get, Key: g.config.appendKey(nil, 0)})
+			result := execute(g.store, &command.Command{Kind: command.Get, Key: g.config.appendKey(nil, 0)})
 			g.abortIfDenied(&result)
 		}
 	}
@@ -104,7 +105,10 @@ func (g *generator) acquireOperation(isHot, isClosedLoop bool, sequence, clientI
 	g.inFlight.Add(1)
 	o := g.operations.Get().(*operation)
 	o.isHot, o.isClosedLoop, o.sequence = isHot, isClosedLoop, sequence
-	o.accountStore = g.stores[clientIndex%len(g.stores)]
+	o.accountStore = g.store
+	if len(g.loopStores) > 0 {
+		o.accountStore = g.loopStores[clientIndex%len(g.loopStores)]
+	}
 	return o
 }
 

@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"cmp"
 	"math"
 	"runtime"
 	"time"
@@ -14,7 +15,7 @@ const (
 	// minPacerSleep batches sends at high rates. The delay counts as latency.
 	minPacerSleep = 200 * time.Microsecond
 	maxPacerSleep = 100 * time.Millisecond
-	// pacerBurst is the number of operations in a row after which a pacer samples its delay.
+	// pacerBurst bounds the operations that a pacer starts in a row. It samples its delay at the first.
 	pacerBurst = 256
 )
 
@@ -25,6 +26,11 @@ type pacer struct {
 	totalRate             float64
 	firstPosition, stride int
 	isHot                 bool
+	// loop, unless it is nil, is the store of the operations, and starts them.
+	loop loopStore
+	// sequence counts the operations that were started or skipped.
+	sequence  int
+	mustYield bool
 }
 
 func (g *generator) startStream(group *errgroup.Group, totalRate float64, isHot bool) {
@@ -38,9 +44,19 @@ func (g *generator) startStream(group *errgroup.Group, totalRate float64, isHot 
 	startPacers := func(to time.Duration, rate float64) {
 		generatorCount := g.config.GeneratorCount
 		pacerCount := min(int(math.Ceil(rate/float64(generatorCount)/ratePerPacer)), runtime.GOMAXPROCS(0))
+		usesLoops := len(g.loopStores) > 0 && !isHot
+		if usesLoops {
+			pacerCount = len(g.loopStores)
+		}
 		for index := range pacerCount {
 			// The pacers of all generators interleave into one evenly spaced schedule.
-			p := pacer{g, from, to, rate, index*generatorCount + g.config.GeneratorIndex, pacerCount * generatorCount, isHot}
+			p := &pacer{
+				generator: g, from: from, to: to, totalRate: rate, isHot: isHot,
+				firstPosition: index*generatorCount + g.config.GeneratorIndex, stride: pacerCount * generatorCount,
+			}
+			if usesLoops {
+				p.loop = g.loopStores[index]
+			}
 			group.Go(p.paceOperations)
 		}
 		from = to
@@ -53,38 +69,53 @@ func (g *generator) startStream(group *errgroup.Group, totalRate float64, isHot 
 }
 
 // paceOperations never waits for an answer, and skips a late operation only beyond Config.MaxSendDelay.
-func (p pacer) paceOperations() error {
+func (p *pacer) paceOperations() error {
 	timer, err := newPreciseTimer()
 	if err != nil {
 		return err
 	}
 	defer timer.close()
-	g, maxDelay, burstLength := p.generator, p.generator.config.MaxSendDelay, 0
-	for sequence := 0; ; sequence++ {
-		offset := float64(p.firstPosition+sequence*p.stride) * float64(time.Second) / p.totalRate
-		if offset >= float64(p.to-p.from) || g.ctx.Err() != nil {
-			return g.ctx.Err()
+	g, startBurst := p.generator, p.startBurst
+	for p.getIntendedTime() < p.to && g.ctx.Err() == nil && err == nil {
+		delay := p.getIntendedTime() - g.ledger.getTime()
+		switch {
+		case delay > 0 || p.mustYield:
+			p.mustYield = false
+			err = timer.sleep(min(max(delay, minPacerSleep), maxPacerSleep))
+		case p.loop != nil:
+			err = p.loop.RunOnLoop(startBurst)
+		default:
+			startBurst()
 		}
-		intended, now := p.from+time.Duration(offset), g.ledger.getTime()
-		wakeTime := intended
-		if burstLength++; maxDelay > 0 && burstLength == pacerBurst {
-			// The Go runtime polls sockets only every 10 ms while no thread is idle, which would delay the answers.
-			wakeTime = max(intended, now+1)
-		}
-		hasSlept := now < wakeTime
-		for ; now < wakeTime && g.ctx.Err() == nil; now = g.ledger.getTime() {
-			if err := timer.sleep(min(max(wakeTime-now, minPacerSleep), maxPacerSleep)); err != nil {
-				return err
-			}
-		}
-		if hasSlept || burstLength == pacerBurst {
-			g.recorder.record(sample{classSendDelay, intended, now, now - intended, ""})
-			burstLength = 0
-		}
-		if excess := now - intended - maxDelay; maxDelay > 0 && excess > 0 {
-			sequence += int(excess.Seconds() * p.totalRate / float64(p.stride))
-			continue
-		}
-		g.acquireOperation(p.isHot, false, sequence, p.firstPosition/g.config.GeneratorCount).begin(intended, now)
 	}
+	return cmp.Or(err, g.ctx.Err())
+}
+
+// getIntendedTime returns the start of the next operation, which is p.to if there is none.
+func (p *pacer) getIntendedTime() time.Duration {
+	offset := float64(p.firstPosition+p.sequence*p.stride) * float64(time.Second) / p.totalRate
+	return p.from + time.Duration(min(offset, float64(p.to-p.from)))
+}
+
+// startBurst starts the operations that are due, up to pacerBurst.
+func (p *pacer) startBurst() {
+	g, maxDelay := p.generator, p.generator.config.MaxSendDelay
+	for index := range pacerBurst {
+		intended, now := p.getIntendedTime(), g.ledger.getTime()
+		if intended > now || intended == p.to {
+			return
+		}
+		if index == 0 {
+			g.recorder.record(sample{classSendDelay, intended, now, now - intended, ""})
+		}
+		excess := now - intended - maxDelay
+		if maxDelay > 0 && excess > 0 {
+			p.sequence += int(excess.Seconds() * p.totalRate / float64(p.stride))
+		} else {
+			g.acquireOperation(p.isHot, false, p.sequence, p.firstPosition/g.config.GeneratorCount).begin(intended, now)
+		}
+		p.sequence++
+	}
+	// The Go runtime polls sockets only every 10 ms while no thread is idle, which would delay the answers.
+	p.mustYield = maxDelay > 0 && p.loop == nil
 }

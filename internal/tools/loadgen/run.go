@@ -42,9 +42,9 @@ func Generate(ctx context.Context, config Config, store Store) (*Result, error) 
 	if count := len(ledger.excluded); count > 0 {
 		fmt.Fprintf(config.Progress, "accounts excluded because they contain other data: %d\n", count)
 	}
-	extraClients, err := openExtraClients(ctx, &config, store)
-	for _, extra := range extraClients {
-		defer extra.Close()
+	loopStores, err := openLoopStores(ctx, &config, store)
+	for _, opened := range loopStores {
+		defer opened.Close()
 	}
 	if err != nil {
 		return nil, err
@@ -60,7 +60,8 @@ func Generate(ctx context.Context, config Config, store Store) (*Result, error) 
 	} else {
 		fmt.Fprintf(config.Progress, "starting in %v\n", delay.Round(time.Millisecond))
 	}
-	g := newGenerator(ctx, &config, append(extraClients, store), ledger, ledger.getTime()+time.Until(config.StartAt))
+	g := newGenerator(ctx, &config, store, ledger, ledger.getTime()+time.Until(config.StartAt))
+	g.loopStores = loopStores
 	if err := g.generateLoad(); err != nil {
 		return nil, err
 	}

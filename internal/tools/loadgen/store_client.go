@@ -30,7 +30,7 @@ func OpenClientStore(ctx context.Context, config client.Config) (Store, error) {
 	}
 	s := &clientStore{updater: updater, config: config, Router: router.New(router.Config{
 		Endpoints: config.Endpoints, Dialer: transport.Dialer{TLS: config.TLS},
-		MaxInFlight: maxInFlight, DisableHedging: config.DisableHedging,
+		MaxInFlight: maxInFlight, LoopCount: config.LoopCount, DisableHedging: config.DisableHedging,
 	})}
 	if _, err := s.LoadMap(ctx); err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -38,8 +38,14 @@ func OpenClientStore(ctx context.Context, config client.Config) (Store, error) {
 	return s, nil
 }
 
-func (s *clientStore) clone(ctx context.Context) (Store, error) {
-	return OpenClientStore(ctx, s.config)
+func (s *clientStore) openLoopStore(ctx context.Context) (loopStore, error) {
+	config := s.config
+	config.LoopCount = 1
+	opened, err := OpenClientStore(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	return opened.(*clientStore), nil
 }
 
 func (s *clientStore) Submit(request *command.Command, deadline time.Time, done func(*command.Result)) {
