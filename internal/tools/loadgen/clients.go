@@ -11,7 +11,7 @@ import (
 // A high load is divided among Go clients with one loop each, which submit, check and record their operations on one core.
 const (
 	// ratePerClient leaves a loop idle for a third of the time. A busier one adds to the tail latency.
-	ratePerClient        = 190_000
+	ratePerClient        = 150_000
 	concurrencyPerClient = 2048
 	coresPerClient       = 2
 	// warmUpReadCount reads of different keys open a new client's connections.

@@ -58,7 +58,7 @@ func TestProgressLineCountsFailuresWhenTheyOccur(t *testing.T) {
 	var output bytes.Buffer
 	config := newTestConfig()
 	config.Duration, config.Progress = 2*time.Second, &output
-	g := newGenerator(t.Context(), &config, nil, newLedger(&config.Plan, 0), -config.Duration)
+	g := newGenerator(t.Context(), &config, nil, nil, newLedger(&config.Plan, 0), -config.Duration)
 	// The failure belongs to second 1, and is known before the line of second 0 is printed.
 	(&operation{generator: g, intended: -time.Second}).record(0, command.StatusUnavailable.String())
 	if err := g.reportSeconds(); err != nil {
@@ -72,7 +72,7 @@ func TestProgressLineCountsFailuresWhenTheyOccur(t *testing.T) {
 func TestOnSecondCountsFailureOfSecondAlreadyReported(t *testing.T) {
 	config := newTestConfig()
 	config.Duration = 3 * time.Second
-	g := newGenerator(t.Context(), &config, nil, newLedger(&config.Plan, 0), -config.Duration)
+	g := newGenerator(t.Context(), &config, nil, nil, newLedger(&config.Plan, 0), -config.Duration)
 	var failureCounts []int64
 	config.OnSecond = func(report SecondReport) {
 		failureCounts = append(failureCounts, report.Failed)

@@ -31,8 +31,8 @@ type generator struct {
 
 	readRanks, writeRanks *zipfSampler
 	permutation           rankPermutation
-	operations            sync.Pool
-	inFlight              atomic.Int64
+	// pools has one element for each of loopStores, or one for store.
+	pools []operationPool
 
 	conflictCount, resentCount, unresolvedCount atomic.Int64
 	hotSuccessCounts                            []atomic.Int64
@@ -40,9 +40,9 @@ type generator struct {
 	hasErrors atomic.Bool
 }
 
-func newGenerator(ctx context.Context, config *Config, store Store, ledger *ledger, start time.Duration) *generator {
+func newGenerator(ctx context.Context, config *Config, store Store, loopStores []loopStore, ledger *ledger, start time.Duration) *generator {
 	g := &generator{
-		config: config, store: store, ledger: ledger, start: start,
+		config: config, store: store, loopStores: loopStores, ledger: ledger, start: start,
 		readRanks:        newZipfSampler(config.KeyCount, readExponent),
 		writeRanks:       newZipfSampler(config.KeyCount, writeExponent),
 		permutation:      newRankPermutation(config.KeyCount),
@@ -52,7 +52,11 @@ func newGenerator(ctx context.Context, config *Config, store Store, ledger *ledg
 	g.recorder.failureCounts = map[string]int64{}
 	g.recorder.start = start + config.WarmUp
 	g.recorder.end = g.recorder.start + config.Duration
-	g.operations.New = func() any { return newOperation(g) }
+	g.pools = make([]operationPool, max(len(loopStores), 1))
+	g.pools[0].store = store
+	for index, opened := range loopStores {
+		g.pools[index].store = opened
+	}
 	return g
 }
 
@@ -72,7 +76,7 @@ func (g *generator) generateLoad() error {
 		g.startStream(&group, g.config.HotRate, true)
 	}
 	err := group.Wait()
-	for err == nil && g.inFlight.Load() > 0 {
+	for err == nil && g.countInFlight() > 0 {
 		err = g.sleepUntil(g.ledger.getTime() + 5*time.Millisecond)
 	}
 	g.recorder.collect(countSeconds(g.config.Duration))
@@ -99,17 +103,6 @@ func (g *generator) abortIfDenied(result *command.Result) {
 func (g *generator) sleepUntil(wakeTime time.Duration) error {
 	timeutil.Sleep(g.ctx, wakeTime-g.ledger.getTime())
 	return g.ctx.Err()
-}
-
-func (g *generator) acquireOperation(isHot, isClosedLoop bool, sequence, clientIndex int) *operation {
-	g.inFlight.Add(1)
-	o := g.operations.Get().(*operation)
-	o.isHot, o.isClosedLoop, o.sequence = isHot, isClosedLoop, sequence
-	o.accountStore = g.store
-	if len(g.loopStores) > 0 {
-		o.accountStore = g.loopStores[clientIndex%len(g.loopStores)]
-	}
-	return o
 }
 
 // drawAccount returns the index of an account that the workload may use.
@@ -139,7 +132,7 @@ func (g *generator) reportSeconds() error {
 		if g.config.OnSecond != nil {
 			g.config.OnSecond(report)
 		} else {
-			fmt.Fprintf(g.config.Progress, "%4ds %s  in flight %d\n", second+1, report.Summary, g.inFlight.Load())
+			fmt.Fprintf(g.config.Progress, "%4ds %s  in flight %d\n", second+1, report.Summary, g.countInFlight())
 		}
 	}
 	return nil

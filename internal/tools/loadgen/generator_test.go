@@ -38,7 +38,7 @@ func BenchmarkGenerator(b *testing.B) {
 			ledger := newLedger(&config.Plan, config.HistoryLimit)
 			clear(ledger.keys) // faults the pages in, as a load does
 			store := &nullStore{command.Result{Version: 1, Value: config.appendValue(nil, 0, initialBalance)}}
-			g, startCPU := newGenerator(b.Context(), &config, store, ledger, ledger.getTime()), getProcessCPU(b)
+			g, startCPU := newGenerator(b.Context(), &config, store, nil, ledger, ledger.getTime()), getProcessCPU(b)
 			if err := g.generateLoad(); err != nil {
 				b.Fatal(err)
 			}

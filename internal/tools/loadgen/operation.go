@@ -17,6 +17,7 @@ import (
 //   - The ledger receives a delta if and only if the store acknowledged it.
 type operation struct {
 	generator *generator
+	pool      *operationPool
 	// The state of random is inline, which saves two cache misses per operation.
 	source   rand.PCG
 	random   rand.Rand
@@ -25,10 +26,10 @@ type operation struct {
 	isHot, isClosedLoop bool
 	// sequence selects the hot key's client.
 	sequence int
-	// store is accountStore, unless the operation is on the hot key.
-	store, accountStore Store
-	class               latencyClass
-	intended, started   time.Duration
+	// store is that of pool, unless the operation is on the hot key.
+	store             Store
+	class             latencyClass
+	intended, started time.Duration
 	// longestStep is the longest delay of the start or of a finished request.
 	longestStep time.Duration
 	call        invocation
@@ -42,8 +43,8 @@ type operation struct {
 	payment    payment
 }
 
-func newOperation(g *generator) *operation {
-	o := &operation{generator: g}
+func newOperation(g *generator, pool *operationPool) *operation {
+	o := &operation{generator: g, pool: pool}
 	o.source.Seed(rand.Uint64(), rand.Uint64())
 	o.random = *rand.New(&o.source)
 	o.callback = o.handleResult
@@ -67,19 +68,19 @@ func (o *operation) begin(intended, now time.Duration) {
 			o.delta = 0
 		}
 	case isWrite && config.Workload == Payments:
-		o.store, o.class = o.accountStore, classWrite
+		o.store, o.class = o.pool.store, classWrite
 		index = o.drawPayment(now)
 	case isWrite:
-		o.store, o.class, o.delta = o.accountStore, classWrite, (1+o.random.Int64N(maxAccountDelta))*(2*o.random.Int64N(2)-1)
+		o.store, o.class, o.delta = o.pool.store, classWrite, (1+o.random.Int64N(maxAccountDelta))*(2*o.random.Int64N(2)-1)
 		index, isAdd = o.drawAccount(g.writeRanks), config.ValueSize == 0 && o.random.IntN(100) < config.AddPercent
 	default:
-		o.store, o.class, o.delta = o.accountStore, classRead, 0
+		o.store, o.class, o.delta = o.pool.store, classRead, 0
 		index = o.drawAccount(g.readRanks)
 	}
 	o.call = g.ledger.beginInvocation(index, now)
 	o.request.Key = config.appendKey(o.request.Key[:0], index)
 	switch {
-	case now >= o.getDeadline() || g.inFlight.Load() > maxInFlight:
+	case now >= o.getDeadline() || o.isPoolFull():
 		o.finish(FailureOverflow)
 	case o.isHot && config.HotOperation == HotUpdate:
 		go o.runUpdate()
@@ -234,6 +235,5 @@ func (o *operation) restartOrRelease(now time.Duration) {
 		o.begin(now, now)
 		return
 	}
-	g.operations.Put(o)
-	g.inFlight.Add(-1)
+	o.release()
 }

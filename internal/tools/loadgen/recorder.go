@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+	"golang.org/x/sys/cpu"
 )
 
 // latencyClass selects a histogram. Its numeric values are part of the result file format.
@@ -94,7 +95,7 @@ type recorder struct {
 type recorderShard struct {
 	mutex   sync.Mutex
 	pending []*pendingSecond
-	_       [32]byte // one cache line per shard
+	_       cpu.CacheLinePad
 }
 
 type pendingSecond struct {

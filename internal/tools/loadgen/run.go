@@ -60,8 +60,7 @@ func Generate(ctx context.Context, config Config, store Store) (*Result, error) 
 	} else {
 		fmt.Fprintf(config.Progress, "starting in %v\n", delay.Round(time.Millisecond))
 	}
-	g := newGenerator(ctx, &config, store, ledger, ledger.getTime()+time.Until(config.StartAt))
-	g.loopStores = loopStores
+	g := newGenerator(ctx, &config, store, loopStores, ledger, ledger.getTime()+time.Until(config.StartAt))
 	if err := g.generateLoad(); err != nil {
 		return nil, err
 	}
