@@ -67,7 +67,7 @@ The inline arrays were already deleted: see [transfer-speed.md](transfer-speed.m
 ## What would reach 2 µs
 
 An operation must stay on one core from its start to its callback. That means one goroutine per router that polls the sockets, submits and completes, as a node's
-loop does, and one such router per core in the generator. Moving only the responses to one goroutine lost 5 to 7%, because submissions and socket calls stayed elsewhere. It was not built.
+loop does, and one such router per core in the generator. Moving only the responses to one goroutine lost 5 to 7%, because submissions and socket calls stayed elsewhere. [client-loops.md](client-loops.md) has today's form of it.
 
 ## Reverted additions
 

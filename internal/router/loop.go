@@ -38,6 +38,9 @@ func (r *Router) selectLoop() (*loop, error) {
 	set := &r.loops
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
+	if err := r.ctx.Err(); err != nil {
+		return nil, err
+	}
 	if set.nextIndex == len(set.loops) {
 		poller, err := poll.NewNested()
 		if err != nil {

@@ -27,7 +27,7 @@ func TestOnlyPromptRequestsMakeAConflictTimeout(t *testing.T) {
 
 func TestConflictTimeoutIsAFailedOperation(t *testing.T) {
 	config := newTestConfig()
-	g := newGenerator(t.Context(), &config, nil, nil, 0)
+	g := newGenerator(t.Context(), &config, nil, nil, nil, 0)
 	o := operation{generator: g, class: classWrite, longestStep: time.Millisecond, call: invocation{time: config.Timeout}}
 	o.record(config.Timeout, failureTimeout)
 	g.recorder.collect(1)
