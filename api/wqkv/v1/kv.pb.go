@@ -312,7 +312,9 @@ type PutRequest struct {
 	BinaryValue []byte `protobuf:"bytes,8,opt,name=binary_value,json=binaryValue,proto3,oneof" json:"binary_value,omitempty"`
 	// With idempotency_key: the time of the first send, which every resend repeats.
 	// A cluster that can forget keys requires it: see the setting require_first_sent_at.
-	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	FirstSentAt *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	// Up to 256 bytes of text, which the history stores with the change.
+	Metadata      string `protobuf:"bytes,11,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -418,6 +420,13 @@ func (x *PutRequest) GetFirstSentAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *PutRequest) GetMetadata() string {
+	if x != nil {
+		return x.Metadata
+	}
+	return ""
+}
+
 type PutResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
@@ -503,7 +512,9 @@ type DeleteRequest struct {
 	IdempotencyKey string `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// With idempotency_key: the time of the first send, which every resend repeats.
 	// A cluster that can forget keys requires it: see the setting require_first_sent_at.
-	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	FirstSentAt *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	// Up to 256 bytes of text, which the history stores with the change.
+	Metadata      string `protobuf:"bytes,7,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +589,13 @@ func (x *DeleteRequest) GetFirstSentAt() *timestamppb.Timestamp {
 		return x.FirstSentAt
 	}
 	return nil
+}
+
+func (x *DeleteRequest) GetMetadata() string {
+	if x != nil {
+		return x.Metadata
+	}
+	return ""
 }
 
 type DeleteResponse struct {
@@ -659,7 +677,9 @@ type AddRequest struct {
 	IdempotencyKey string `protobuf:"bytes,7,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// With idempotency_key: the time of the first send, which every resend repeats.
 	// A cluster that can forget keys requires it: see the setting require_first_sent_at.
-	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	FirstSentAt *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	// Up to 256 bytes of text, which the history stores with the change.
+	Metadata      string `protobuf:"bytes,9,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,6 +768,13 @@ func (x *AddRequest) GetFirstSentAt() *timestamppb.Timestamp {
 		return x.FirstSentAt
 	}
 	return nil
+}
+
+func (x *AddRequest) GetMetadata() string {
+	if x != nil {
+		return x.Metadata
+	}
+	return ""
 }
 
 type AddResponse struct {
@@ -1143,7 +1170,9 @@ type TransferRequest struct {
 	HoldTimeout *durationpb.Duration `protobuf:"bytes,7,opt,name=hold_timeout,json=holdTimeout,proto3" json:"hold_timeout,omitempty"`
 	// With idempotency_key: the time of the first send, which every resend repeats.
 	// A cluster that can forget keys requires it: see the setting require_first_sent_at.
-	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	FirstSentAt *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	// Up to 256 bytes of text, which the history stores with the change.
+	Metadata      string `protobuf:"bytes,9,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1235,6 +1264,13 @@ func (x *TransferRequest) GetFirstSentAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *TransferRequest) GetMetadata() string {
+	if x != nil {
+		return x.Metadata
+	}
+	return ""
+}
+
 type TransferResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
@@ -1324,7 +1360,9 @@ type HoldRequest struct {
 	HoldTimeout *durationpb.Duration `protobuf:"bytes,7,opt,name=hold_timeout,json=holdTimeout,proto3" json:"hold_timeout,omitempty"`
 	// With idempotency_key: the time of the first send, which every resend repeats.
 	// A cluster that can forget keys requires it: see the setting require_first_sent_at.
-	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	FirstSentAt *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	// Up to 256 bytes of text, which the history stores with the change.
+	Metadata      string `protobuf:"bytes,9,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1413,6 +1451,13 @@ func (x *HoldRequest) GetFirstSentAt() *timestamppb.Timestamp {
 		return x.FirstSentAt
 	}
 	return nil
+}
+
+func (x *HoldRequest) GetMetadata() string {
+	if x != nil {
+		return x.Metadata
+	}
+	return ""
 }
 
 type HoldResponse struct {
@@ -1508,7 +1553,9 @@ type CaptureRequest struct {
 	// is not canceled, and the call fails as expired, once the shard has forgotten any key or was restored.
 	FirstSentAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
 	// Captures the whole held amount.
-	CaptureAll    *bool `protobuf:"varint,6,opt,name=capture_all,json=captureAll,proto3,oneof" json:"capture_all,omitempty"`
+	CaptureAll *bool `protobuf:"varint,6,opt,name=capture_all,json=captureAll,proto3,oneof" json:"capture_all,omitempty"`
+	// Up to 256 bytes of text, which the history stores with the change.
+	Metadata      string `protobuf:"bytes,7,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1585,6 +1632,13 @@ func (x *CaptureRequest) GetCaptureAll() bool {
 	return false
 }
 
+func (x *CaptureRequest) GetMetadata() string {
+	if x != nil {
+		return x.Metadata
+	}
+	return ""
+}
+
 type CaptureResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
@@ -1647,7 +1701,9 @@ type VoidRequest struct {
 	RequestId      string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// As in CaptureRequest.
-	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	FirstSentAt *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	// Up to 256 bytes of text, which the history stores with the change.
+	Metadata      string `protobuf:"bytes,5,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1708,6 +1764,13 @@ func (x *VoidRequest) GetFirstSentAt() *timestamppb.Timestamp {
 		return x.FirstSentAt
 	}
 	return nil
+}
+
+func (x *VoidRequest) GetMetadata() string {
+	if x != nil {
+		return x.Metadata
+	}
+	return ""
 }
 
 type VoidResponse struct {
@@ -1939,6 +2002,577 @@ func (x *Entry) GetVersion() uint64 {
 	return 0
 }
 
+// Change is one change of one key. Resends and rejected writes cause none.
+type Change struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The key's version after the change.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// What caused the change; docs/history.md lists the kinds.
+	Kind string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	// The balance minus the previous one. A missing key, or a value that is no balance, counts as 0.
+	Delta *int64 `protobuf:"varint,4,opt,name=delta,proto3,oneof" json:"delta,omitempty"`
+	// The balance after the change. Absent if the value is not one.
+	Balance *int64 `protobuf:"varint,5,opt,name=balance,proto3,oneof" json:"balance,omitempty"`
+	// The value after the change, if it is not a balance.
+	Value []byte `protobuf:"bytes,6,opt,name=value,proto3,oneof" json:"value,omitempty"`
+	// The other key of a payment.
+	Counterparty string `protobuf:"bytes,7,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
+	// The write's identity, as it was sent. That of a payment is scoped to its source.
+	IdempotencyKey string `protobuf:"bytes,8,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	RequestId      string `protobuf:"bytes,9,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Metadata       string `protobuf:"bytes,10,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// The clock of the shard's leader. It need not rise with version.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Change) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Change) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Change) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Change) GetDelta() int64 {
+	if x != nil && x.Delta != nil {
+		return *x.Delta
+	}
+	return 0
+}
+
+func (x *Change) GetBalance() int64 {
+	if x != nil && x.Balance != nil {
+		return *x.Balance
+	}
+	return 0
+}
+
+func (x *Change) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Change) GetCounterparty() string {
+	if x != nil {
+		return x.Counterparty
+	}
+	return ""
+}
+
+func (x *Change) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *Change) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *Change) GetMetadata() string {
+	if x != nil {
+		return x.Metadata
+	}
+	return ""
+}
+
+func (x *Change) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+type ListChangesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The page size, at most 1,000. Default: 100.
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Empty for the first page, then the cursor of the previous response.
+	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Only changes with start_time <= time < end_time. Either may be absent.
+	StartTime     *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	EndTime       *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListChangesRequest) Reset() {
+	*x = ListChangesRequest{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListChangesRequest) ProtoMessage() {}
+
+func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
+func (*ListChangesRequest) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ListChangesRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ListChangesRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListChangesRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ListChangesRequest) GetStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartTime
+	}
+	return nil
+}
+
+func (x *ListChangesRequest) GetEndTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EndTime
+	}
+	return nil
+}
+
+type ListChangesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Newest first.
+	Changes []*Change `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Empty after the last page. An earlier page may contain fewer than limit changes, or none.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The history has every change from this time on. Earlier ones may be missing.
+	RetainedSince *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=retained_since,json=retainedSince,proto3" json:"retained_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListChangesResponse) Reset() {
+	*x = ListChangesResponse{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListChangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListChangesResponse) ProtoMessage() {}
+
+func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
+func (*ListChangesResponse) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ListChangesResponse) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *ListChangesResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ListChangesResponse) GetRetainedSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.RetainedSince
+	}
+	return nil
+}
+
+type LookupRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key of the write. For a payment it is from.
+	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Exactly one of these two is the write's identity.
+	RequestId      string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// With idempotency_key: a time not after the write's first send. Without it, a write that has no record
+	// is reported as expired once the key's shard has forgotten any idempotency key.
+	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookupRequest) Reset() {
+	*x = LookupRequest{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookupRequest) ProtoMessage() {}
+
+func (x *LookupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
+func (*LookupRequest) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *LookupRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *LookupRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *LookupRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *LookupRequest) GetFirstSentAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FirstSentAt
+	}
+	return nil
+}
+
+type LookupResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of:
+	//
+	//	applied       the write took effect.
+	//	rejected      its condition failed; see reason.
+	//	canceled      Resolve, or a Capture or Void that came first, has canceled it.
+	//	pending       it is a transfer or a capture whose amount is in transit. Ask again.
+	//	held          it is a hold that is open.
+	//	captured      it is a hold whose amount has reached its destination.
+	//	voided        it is a hold whose amount has returned, by a Void or because the destination refused it.
+	//	hold_expired  it is a hold whose amount has returned at its timeout.
+	//	not_found     it has not arrived. That is not final: only Resolve keeps it from applying later.
+	//	expired       it has no record, and its outcome may have been forgotten.
+	State string `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	// The reason of a rejection, or of the destination's refusal.
+	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The version and the balance of the first outcome. For a payment they are those of from.
+	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Balance int64  `protobuf:"varint,4,opt,name=balance,proto3" json:"balance,omitempty"`
+	// As in HoldResponse.
+	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookupResponse) Reset() {
+	*x = LookupResponse{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookupResponse) ProtoMessage() {}
+
+func (x *LookupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
+func (*LookupResponse) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *LookupResponse) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *LookupResponse) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *LookupResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *LookupResponse) GetBalance() int64 {
+	if x != nil {
+		return x.Balance
+	}
+	return 0
+}
+
+func (x *LookupResponse) GetExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return nil
+}
+
+// At most one of cursor and with_snapshot. With neither, the stream starts now.
+type WatchRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The cursor of an earlier response, a backup or an export.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Start with the current value of every key.
+	WithSnapshot bool `protobuf:"varint,3,opt,name=with_snapshot,json=withSnapshot,proto3" json:"with_snapshot,omitempty"`
+	// Only the keys of one of partition_count disjoint parts, from 0. Default: all keys.
+	PartitionIndex uint32 `protobuf:"varint,4,opt,name=partition_index,json=partitionIndex,proto3" json:"partition_index,omitempty"`
+	PartitionCount uint32 `protobuf:"varint,5,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WatchRequest) Reset() {
+	*x = WatchRequest{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRequest) ProtoMessage() {}
+
+func (x *WatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
+func (*WatchRequest) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *WatchRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetWithSnapshot() bool {
+	if x != nil {
+		return x.WithSnapshot
+	}
+	return false
+}
+
+func (x *WatchRequest) GetPartitionIndex() uint32 {
+	if x != nil {
+		return x.PartitionIndex
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetPartitionCount() uint32 {
+	if x != nil {
+		return x.PartitionCount
+	}
+	return 0
+}
+
+type WatchResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// If set, a Watch from it continues after these changes.
+	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchResponse) Reset() {
+	*x = WatchResponse{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchResponse) ProtoMessage() {}
+
+func (x *WatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
+func (*WatchResponse) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *WatchResponse) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
 var File_wqkv_v1_kv_proto protoreflect.FileDescriptor
 
 const file_wqkv_v1_kv_proto_rawDesc = "" +
@@ -1959,7 +2593,7 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"\xd5\x03\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"\xf1\x03\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x19\n" +
@@ -1973,7 +2607,8 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\x12\x1d\n" +
 	"\abalance\x18\a \x01(\x03H\x03R\abalance\x88\x01\x01\x12&\n" +
 	"\fbinary_value\x18\b \x01(\fH\x04R\vbinaryValue\x88\x01\x01\x12>\n" +
-	"\rfirst_sent_at\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAtB\b\n" +
+	"\rfirst_sent_at\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12\x1a\n" +
+	"\bmetadata\x18\v \x01(\tR\bmetadataB\b\n" +
 	"\x06_valueB\x11\n" +
 	"\x0f_compiled_valueB\x13\n" +
 	"\x11_expected_versionB\n" +
@@ -1984,7 +2619,7 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x8c\x02\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xa8\x02\n" +
 	"\rDeleteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
@@ -1992,12 +2627,13 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\x10expected_version\x18\x03 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12\x1c\n" +
 	"\toverwrite\x18\x04 \x01(\bR\toverwrite\x12'\n" +
 	"\x0fidempotency_key\x18\x05 \x01(\tR\x0eidempotencyKey\x12>\n" +
-	"\rfirst_sent_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAtB\x13\n" +
+	"\rfirst_sent_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12\x1a\n" +
+	"\bmetadata\x18\a \x01(\tR\bmetadataB\x13\n" +
 	"\x11_expected_version\"\\\n" +
 	"\x0eDeleteResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xcf\x02\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xeb\x02\n" +
 	"\n" +
 	"AddRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x19\n" +
@@ -2010,7 +2646,8 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"maxBalance\x88\x01\x01\x12\x16\n" +
 	"\x06create\x18\x06 \x01(\bR\x06create\x12'\n" +
 	"\x0fidempotency_key\x18\a \x01(\tR\x0eidempotencyKey\x12>\n" +
-	"\rfirst_sent_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAtB\b\n" +
+	"\rfirst_sent_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12\x1a\n" +
+	"\bmetadata\x18\t \x01(\tR\bmetadataB\b\n" +
 	"\x06_deltaB\x0e\n" +
 	"\f_min_balanceB\x0e\n" +
 	"\f_max_balance\"s\n" +
@@ -2043,7 +2680,7 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAtB\n" +
 	"\n" +
-	"\b_applied\"\xb8\x02\n" +
+	"\b_applied\"\xd4\x02\n" +
 	"\x0fTransferRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
@@ -2054,12 +2691,13 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\vmin_balance\x18\x06 \x01(\x03R\n" +
 	"minBalance\x12@\n" +
 	"\fhold_timeout\x18\a \x01(\v2\x19.google.protobuf.DurationB\x02\x18\x01R\vholdTimeout\x12>\n" +
-	"\rfirst_sent_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\"\x81\x01\n" +
+	"\rfirst_sent_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12\x1a\n" +
+	"\bmetadata\x18\t \x01(\tR\bmetadata\"\x81\x01\n" +
 	"\x10TransferResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12!\n" +
 	"\ffrom_balance\x18\x02 \x01(\x03R\vfromBalance\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"\xb0\x02\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"\xcc\x02\n" +
 	"\vHoldRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
@@ -2070,14 +2708,15 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\vmin_balance\x18\x06 \x01(\x03R\n" +
 	"minBalance\x12<\n" +
 	"\fhold_timeout\x18\a \x01(\v2\x19.google.protobuf.DurationR\vholdTimeout\x12>\n" +
-	"\rfirst_sent_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\"\xb8\x01\n" +
+	"\rfirst_sent_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12\x1a\n" +
+	"\bmetadata\x18\t \x01(\tR\bmetadata\"\xb8\x01\n" +
 	"\fHoldResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12!\n" +
 	"\ffrom_balance\x18\x02 \x01(\x03R\vfromBalance\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x129\n" +
 	"\n" +
-	"expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"\x8a\x02\n" +
+	"expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"\xa6\x02\n" +
 	"\x0eCaptureRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1d\n" +
 	"\n" +
@@ -2086,18 +2725,20 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12>\n" +
 	"\rfirst_sent_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12$\n" +
 	"\vcapture_all\x18\x06 \x01(\bH\x01R\n" +
-	"captureAll\x88\x01\x01B\t\n" +
+	"captureAll\x88\x01\x01\x12\x1a\n" +
+	"\bmetadata\x18\a \x01(\tR\bmetadataB\t\n" +
 	"\a_amountB\x0e\n" +
 	"\f_capture_all\"C\n" +
 	"\x0fCaptureResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xa9\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xc5\x01\n" +
 	"\vVoidRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12'\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12>\n" +
-	"\rfirst_sent_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\"@\n" +
+	"\rfirst_sent_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12\x1a\n" +
+	"\bmetadata\x18\x05 \x01(\tR\bmetadata\"@\n" +
 	"\fVoidResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"S\n" +
@@ -2111,7 +2752,58 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion2\xf2\x04\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xf5\x02\n" +
+	"\x06Change\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04kind\x18\x03 \x01(\tR\x04kind\x12\x19\n" +
+	"\x05delta\x18\x04 \x01(\x03H\x00R\x05delta\x88\x01\x01\x12\x1d\n" +
+	"\abalance\x18\x05 \x01(\x03H\x01R\abalance\x88\x01\x01\x12\x19\n" +
+	"\x05value\x18\x06 \x01(\fH\x02R\x05value\x88\x01\x01\x12\"\n" +
+	"\fcounterparty\x18\a \x01(\tR\fcounterparty\x12'\n" +
+	"\x0fidempotency_key\x18\b \x01(\tR\x0eidempotencyKey\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\t \x01(\tR\trequestId\x12\x1a\n" +
+	"\bmetadata\x18\n" +
+	" \x01(\tR\bmetadata\x12.\n" +
+	"\x04time\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x04timeB\b\n" +
+	"\x06_deltaB\n" +
+	"\n" +
+	"\b_balanceB\b\n" +
+	"\x06_value\"\xc6\x01\n" +
+	"\x12ListChangesRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x129\n" +
+	"\n" +
+	"start_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x125\n" +
+	"\bend_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\"\x9b\x01\n" +
+	"\x13ListChangesResponse\x12)\n" +
+	"\achanges\x18\x01 \x03(\v2\x0f.wqkv.v1.ChangeR\achanges\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12A\n" +
+	"\x0eretained_since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\rretainedSince\"\xa9\x01\n" +
+	"\rLookupRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12'\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12>\n" +
+	"\rfirst_sent_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\"\xad\x01\n" +
+	"\x0eLookupResponse\x12\x14\n" +
+	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x18\n" +
+	"\abalance\x18\x04 \x01(\x03R\abalance\x129\n" +
+	"\n" +
+	"expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"\xb5\x01\n" +
+	"\fWatchRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12#\n" +
+	"\rwith_snapshot\x18\x03 \x01(\bR\fwithSnapshot\x12'\n" +
+	"\x0fpartition_index\x18\x04 \x01(\rR\x0epartitionIndex\x12'\n" +
+	"\x0fpartition_count\x18\x05 \x01(\rR\x0epartitionCount\"R\n" +
+	"\rWatchResponse\x12)\n" +
+	"\achanges\x18\x01 \x03(\v2\x0f.wqkv.v1.ChangeR\achanges\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xb1\x06\n" +
 	"\x02KV\x120\n" +
 	"\x03Get\x12\x13.wqkv.v1.GetRequest\x1a\x14.wqkv.v1.GetResponse\x12?\n" +
 	"\bBatchGet\x12\x18.wqkv.v1.BatchGetRequest\x1a\x19.wqkv.v1.BatchGetResponse\x120\n" +
@@ -2123,7 +2815,10 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\x04Hold\x12\x14.wqkv.v1.HoldRequest\x1a\x15.wqkv.v1.HoldResponse\x12<\n" +
 	"\aCapture\x12\x17.wqkv.v1.CaptureRequest\x1a\x18.wqkv.v1.CaptureResponse\x123\n" +
 	"\x04Void\x12\x14.wqkv.v1.VoidRequest\x1a\x15.wqkv.v1.VoidResponse\x123\n" +
-	"\x04Scan\x12\x14.wqkv.v1.ScanRequest\x1a\x15.wqkv.v1.ScanResponseB)Z'bunting.example/wqkv/api/wqkv/v1;wqkvv1b\x06proto3"
+	"\x04Scan\x12\x14.wqkv.v1.ScanRequest\x1a\x15.wqkv.v1.ScanResponse\x12H\n" +
+	"\vListChanges\x12\x1b.wqkv.v1.ListChangesRequest\x1a\x1c.wqkv.v1.ListChangesResponse\x129\n" +
+	"\x06Lookup\x12\x16.wqkv.v1.LookupRequest\x1a\x17.wqkv.v1.LookupResponse\x128\n" +
+	"\x05Watch\x12\x15.wqkv.v1.WatchRequest\x1a\x16.wqkv.v1.WatchResponse0\x01B)Z'bunting.example/wqkv/api/wqkv/v1;wqkvv1b\x06proto3"
 
 var (
 	file_wqkv_v1_kv_proto_rawDescOnce sync.Once
@@ -2137,7 +2832,7 @@ func file_wqkv_v1_kv_proto_rawDescGZIP() []byte {
 	return file_wqkv_v1_kv_proto_rawDescData
 }
 
-var file_wqkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_wqkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_wqkv_v1_kv_proto_goTypes = []any{
 	(*GetRequest)(nil),            // 0: wqkv.v1.GetRequest
 	(*GetResponse)(nil),           // 1: wqkv.v1.GetResponse
@@ -2163,14 +2858,21 @@ var file_wqkv_v1_kv_proto_goTypes = []any{
 	(*ScanRequest)(nil),           // 21: wqkv.v1.ScanRequest
 	(*ScanResponse)(nil),          // 22: wqkv.v1.ScanResponse
 	(*Entry)(nil),                 // 23: wqkv.v1.Entry
-	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 25: google.protobuf.Duration
+	(*Change)(nil),                // 24: wqkv.v1.Change
+	(*ListChangesRequest)(nil),    // 25: wqkv.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),   // 26: wqkv.v1.ListChangesResponse
+	(*LookupRequest)(nil),         // 27: wqkv.v1.LookupRequest
+	(*LookupResponse)(nil),        // 28: wqkv.v1.LookupResponse
+	(*WatchRequest)(nil),          // 29: wqkv.v1.WatchRequest
+	(*WatchResponse)(nil),         // 30: wqkv.v1.WatchResponse
+	(*timestamppb.Timestamp)(nil), // 31: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 32: google.protobuf.Duration
 }
 var file_wqkv_v1_kv_proto_depIdxs = []int32{
 	4,  // 0: wqkv.v1.BatchGetResponse.results:type_name -> wqkv.v1.BatchGetResult
-	24, // 1: wqkv.v1.PutRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	24, // 2: wqkv.v1.DeleteRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	24, // 3: wqkv.v1.AddRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	31, // 1: wqkv.v1.PutRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	31, // 2: wqkv.v1.DeleteRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	31, // 3: wqkv.v1.AddRequest.first_sent_at:type_name -> google.protobuf.Timestamp
 	5,  // 4: wqkv.v1.ResolveRequest.put:type_name -> wqkv.v1.PutRequest
 	7,  // 5: wqkv.v1.ResolveRequest.delete:type_name -> wqkv.v1.DeleteRequest
 	9,  // 6: wqkv.v1.ResolveRequest.add:type_name -> wqkv.v1.AddRequest
@@ -2178,43 +2880,57 @@ var file_wqkv_v1_kv_proto_depIdxs = []int32{
 	15, // 8: wqkv.v1.ResolveRequest.hold:type_name -> wqkv.v1.HoldRequest
 	17, // 9: wqkv.v1.ResolveRequest.capture:type_name -> wqkv.v1.CaptureRequest
 	19, // 10: wqkv.v1.ResolveRequest.void:type_name -> wqkv.v1.VoidRequest
-	24, // 11: wqkv.v1.ResolveRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	24, // 12: wqkv.v1.ResolveResponse.expires_at:type_name -> google.protobuf.Timestamp
-	25, // 13: wqkv.v1.TransferRequest.hold_timeout:type_name -> google.protobuf.Duration
-	24, // 14: wqkv.v1.TransferRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	25, // 15: wqkv.v1.HoldRequest.hold_timeout:type_name -> google.protobuf.Duration
-	24, // 16: wqkv.v1.HoldRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	24, // 17: wqkv.v1.HoldResponse.expires_at:type_name -> google.protobuf.Timestamp
-	24, // 18: wqkv.v1.CaptureRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	24, // 19: wqkv.v1.VoidRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	31, // 11: wqkv.v1.ResolveRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	31, // 12: wqkv.v1.ResolveResponse.expires_at:type_name -> google.protobuf.Timestamp
+	32, // 13: wqkv.v1.TransferRequest.hold_timeout:type_name -> google.protobuf.Duration
+	31, // 14: wqkv.v1.TransferRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	32, // 15: wqkv.v1.HoldRequest.hold_timeout:type_name -> google.protobuf.Duration
+	31, // 16: wqkv.v1.HoldRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	31, // 17: wqkv.v1.HoldResponse.expires_at:type_name -> google.protobuf.Timestamp
+	31, // 18: wqkv.v1.CaptureRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	31, // 19: wqkv.v1.VoidRequest.first_sent_at:type_name -> google.protobuf.Timestamp
 	23, // 20: wqkv.v1.ScanResponse.entries:type_name -> wqkv.v1.Entry
-	0,  // 21: wqkv.v1.KV.Get:input_type -> wqkv.v1.GetRequest
-	2,  // 22: wqkv.v1.KV.BatchGet:input_type -> wqkv.v1.BatchGetRequest
-	5,  // 23: wqkv.v1.KV.Put:input_type -> wqkv.v1.PutRequest
-	7,  // 24: wqkv.v1.KV.Delete:input_type -> wqkv.v1.DeleteRequest
-	9,  // 25: wqkv.v1.KV.Add:input_type -> wqkv.v1.AddRequest
-	11, // 26: wqkv.v1.KV.Resolve:input_type -> wqkv.v1.ResolveRequest
-	13, // 27: wqkv.v1.KV.Transfer:input_type -> wqkv.v1.TransferRequest
-	15, // 28: wqkv.v1.KV.Hold:input_type -> wqkv.v1.HoldRequest
-	17, // 29: wqkv.v1.KV.Capture:input_type -> wqkv.v1.CaptureRequest
-	19, // 30: wqkv.v1.KV.Void:input_type -> wqkv.v1.VoidRequest
-	21, // 31: wqkv.v1.KV.Scan:input_type -> wqkv.v1.ScanRequest
-	1,  // 32: wqkv.v1.KV.Get:output_type -> wqkv.v1.GetResponse
-	3,  // 33: wqkv.v1.KV.BatchGet:output_type -> wqkv.v1.BatchGetResponse
-	6,  // 34: wqkv.v1.KV.Put:output_type -> wqkv.v1.PutResponse
-	8,  // 35: wqkv.v1.KV.Delete:output_type -> wqkv.v1.DeleteResponse
-	10, // 36: wqkv.v1.KV.Add:output_type -> wqkv.v1.AddResponse
-	12, // 37: wqkv.v1.KV.Resolve:output_type -> wqkv.v1.ResolveResponse
-	14, // 38: wqkv.v1.KV.Transfer:output_type -> wqkv.v1.TransferResponse
-	16, // 39: wqkv.v1.KV.Hold:output_type -> wqkv.v1.HoldResponse
-	18, // 40: wqkv.v1.KV.Capture:output_type -> wqkv.v1.CaptureResponse
-	20, // 41: wqkv.v1.KV.Void:output_type -> wqkv.v1.VoidResponse
-	22, // 42: wqkv.v1.KV.Scan:output_type -> wqkv.v1.ScanResponse
-	32, // [32:43] is the sub-list for method output_type
-	21, // [21:32] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	31, // 21: wqkv.v1.Change.time:type_name -> google.protobuf.Timestamp
+	31, // 22: wqkv.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
+	31, // 23: wqkv.v1.ListChangesRequest.end_time:type_name -> google.protobuf.Timestamp
+	24, // 24: wqkv.v1.ListChangesResponse.changes:type_name -> wqkv.v1.Change
+	31, // 25: wqkv.v1.ListChangesResponse.retained_since:type_name -> google.protobuf.Timestamp
+	31, // 26: wqkv.v1.LookupRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	31, // 27: wqkv.v1.LookupResponse.expires_at:type_name -> google.protobuf.Timestamp
+	24, // 28: wqkv.v1.WatchResponse.changes:type_name -> wqkv.v1.Change
+	0,  // 29: wqkv.v1.KV.Get:input_type -> wqkv.v1.GetRequest
+	2,  // 30: wqkv.v1.KV.BatchGet:input_type -> wqkv.v1.BatchGetRequest
+	5,  // 31: wqkv.v1.KV.Put:input_type -> wqkv.v1.PutRequest
+	7,  // 32: wqkv.v1.KV.Delete:input_type -> wqkv.v1.DeleteRequest
+	9,  // 33: wqkv.v1.KV.Add:input_type -> wqkv.v1.AddRequest
+	11, // 34: wqkv.v1.KV.Resolve:input_type -> wqkv.v1.ResolveRequest
+	13, // 35: wqkv.v1.KV.Transfer:input_type -> wqkv.v1.TransferRequest
+	15, // 36: wqkv.v1.KV.Hold:input_type -> wqkv.v1.HoldRequest
+	17, // 37: wqkv.v1.KV.Capture:input_type -> wqkv.v1.CaptureRequest
+	19, // 38: wqkv.v1.KV.Void:input_type -> wqkv.v1.VoidRequest
+	21, // 39: wqkv.v1.KV.Scan:input_type -> wqkv.v1.ScanRequest
+	25, // 40: wqkv.v1.KV.ListChanges:input_type -> wqkv.v1.ListChangesRequest
+	27, // 41: wqkv.v1.KV.Lookup:input_type -> wqkv.v1.LookupRequest
+	29, // 42: wqkv.v1.KV.Watch:input_type -> wqkv.v1.WatchRequest
+	1,  // 43: wqkv.v1.KV.Get:output_type -> wqkv.v1.GetResponse
+	3,  // 44: wqkv.v1.KV.BatchGet:output_type -> wqkv.v1.BatchGetResponse
+	6,  // 45: wqkv.v1.KV.Put:output_type -> wqkv.v1.PutResponse
+	8,  // 46: wqkv.v1.KV.Delete:output_type -> wqkv.v1.DeleteResponse
+	10, // 47: wqkv.v1.KV.Add:output_type -> wqkv.v1.AddResponse
+	12, // 48: wqkv.v1.KV.Resolve:output_type -> wqkv.v1.ResolveResponse
+	14, // 49: wqkv.v1.KV.Transfer:output_type -> wqkv.v1.TransferResponse
+	16, // 50: wqkv.v1.KV.Hold:output_type -> wqkv.v1.HoldResponse
+	18, // 51: wqkv.v1.KV.Capture:output_type -> wqkv.v1.CaptureResponse
+	20, // 52: wqkv.v1.KV.Void:output_type -> wqkv.v1.VoidResponse
+	22, // 53: wqkv.v1.KV.Scan:output_type -> wqkv.v1.ScanResponse
+	26, // 54: wqkv.v1.KV.ListChanges:output_type -> wqkv.v1.ListChangesResponse
+	28, // 55: wqkv.v1.KV.Lookup:output_type -> wqkv.v1.LookupResponse
+	30, // 56: wqkv.v1.KV.Watch:output_type -> wqkv.v1.WatchResponse
+	43, // [43:57] is the sub-list for method output_type
+	29, // [29:43] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_kv_proto_init() }
@@ -2236,13 +2952,14 @@ func file_wqkv_v1_kv_proto_init() {
 	}
 	file_wqkv_v1_kv_proto_msgTypes[12].OneofWrappers = []any{}
 	file_wqkv_v1_kv_proto_msgTypes[17].OneofWrappers = []any{}
+	file_wqkv_v1_kv_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wqkv_v1_kv_proto_rawDesc), len(file_wqkv_v1_kv_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

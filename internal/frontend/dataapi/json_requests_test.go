@@ -27,6 +27,9 @@ func TestNullIsRefusedInEveryField(t *testing.T) {
 	methods := wqkvv1.File_wqkv_v1_kv_proto.Services().ByName("KV").Methods()
 	for methodIndex := range methods.Len() {
 		method := methods.Get(methodIndex)
+		if method.IsStreamingServer() {
+			continue
+		}
 		for index := range method.Input().Fields().Len() {
 			name := method.Input().Fields().Get(index).TextName()
 			for _, client := range []*http.Client{http1, f.httpClient} {

@@ -55,6 +55,12 @@ const (
 	KVVoidProcedure = "/wqkv.v1.KV/Void"
 	// KVScanProcedure is the fully-qualified name of the KV's Scan RPC.
 	KVScanProcedure = "/wqkv.v1.KV/Scan"
+	// KVListChangesProcedure is the fully-qualified name of the KV's ListChanges RPC.
+	KVListChangesProcedure = "/wqkv.v1.KV/ListChanges"
+	// KVLookupProcedure is the fully-qualified name of the KV's Lookup RPC.
+	KVLookupProcedure = "/wqkv.v1.KV/Lookup"
+	// KVWatchProcedure is the fully-qualified name of the KV's Watch RPC.
+	KVWatchProcedure = "/wqkv.v1.KV/Watch"
 )
 
 // KVClient is a client for the wqkv.v1.KV service.
@@ -81,6 +87,13 @@ type KVClient interface {
 	Void(context.Context, *connect.Request[v1.VoidRequest]) (*connect.Response[v1.VoidResponse], error)
 	// Scan lists keys in hash order, one page per call.
 	Scan(context.Context, *connect.Request[v1.ScanRequest]) (*connect.Response[v1.ScanResponse], error)
+	// ListChanges lists a key's changes, newest first, one page per call. It includes every write that was
+	// acknowledged before the call.
+	ListChanges(context.Context, *connect.Request[v1.ListChangesRequest]) (*connect.Response[v1.ListChangesResponse], error)
+	// Lookup is a linearizable read of a write's state. Unlike Resolve, it changes nothing.
+	Lookup(context.Context, *connect.Request[v1.LookupRequest]) (*connect.Response[v1.LookupResponse], error)
+	// Watch streams committed changes, in order per key, at least once and with no gap.
+	Watch(context.Context, *connect.Request[v1.WatchRequest]) (*connect.ServerStreamForClient[v1.WatchResponse], error)
 }
 
 // NewKVClient constructs a client for the wqkv.v1.KV service. By default, it uses the Connect
@@ -160,22 +173,43 @@ func NewKVClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.
 			connect.WithSchema(kVMethods.ByName("Scan")),
 			connect.WithClientOptions(opts...),
 		),
+		listChanges: connect.NewClient[v1.ListChangesRequest, v1.ListChangesResponse](
+			httpClient,
+			baseURL+KVListChangesProcedure,
+			connect.WithSchema(kVMethods.ByName("ListChanges")),
+			connect.WithClientOptions(opts...),
+		),
+		lookup: connect.NewClient[v1.LookupRequest, v1.LookupResponse](
+			httpClient,
+			baseURL+KVLookupProcedure,
+			connect.WithSchema(kVMethods.ByName("Lookup")),
+			connect.WithClientOptions(opts...),
+		),
+		watch: connect.NewClient[v1.WatchRequest, v1.WatchResponse](
+			httpClient,
+			baseURL+KVWatchProcedure,
+			connect.WithSchema(kVMethods.ByName("Watch")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // kVClient implements KVClient.
 type kVClient struct {
-	get      *connect.Client[v1.GetRequest, v1.GetResponse]
-	batchGet *connect.Client[v1.BatchGetRequest, v1.BatchGetResponse]
-	put      *connect.Client[v1.PutRequest, v1.PutResponse]
-	delete   *connect.Client[v1.DeleteRequest, v1.DeleteResponse]
-	add      *connect.Client[v1.AddRequest, v1.AddResponse]
-	resolve  *connect.Client[v1.ResolveRequest, v1.ResolveResponse]
-	transfer *connect.Client[v1.TransferRequest, v1.TransferResponse]
-	hold     *connect.Client[v1.HoldRequest, v1.HoldResponse]
-	capture  *connect.Client[v1.CaptureRequest, v1.CaptureResponse]
-	void     *connect.Client[v1.VoidRequest, v1.VoidResponse]
-	scan     *connect.Client[v1.ScanRequest, v1.ScanResponse]
+	get         *connect.Client[v1.GetRequest, v1.GetResponse]
+	batchGet    *connect.Client[v1.BatchGetRequest, v1.BatchGetResponse]
+	put         *connect.Client[v1.PutRequest, v1.PutResponse]
+	delete      *connect.Client[v1.DeleteRequest, v1.DeleteResponse]
+	add         *connect.Client[v1.AddRequest, v1.AddResponse]
+	resolve     *connect.Client[v1.ResolveRequest, v1.ResolveResponse]
+	transfer    *connect.Client[v1.TransferRequest, v1.TransferResponse]
+	hold        *connect.Client[v1.HoldRequest, v1.HoldResponse]
+	capture     *connect.Client[v1.CaptureRequest, v1.CaptureResponse]
+	void        *connect.Client[v1.VoidRequest, v1.VoidResponse]
+	scan        *connect.Client[v1.ScanRequest, v1.ScanResponse]
+	listChanges *connect.Client[v1.ListChangesRequest, v1.ListChangesResponse]
+	lookup      *connect.Client[v1.LookupRequest, v1.LookupResponse]
+	watch       *connect.Client[v1.WatchRequest, v1.WatchResponse]
 }
 
 // Get calls wqkv.v1.KV.Get.
@@ -233,6 +267,21 @@ func (c *kVClient) Scan(ctx context.Context, req *connect.Request[v1.ScanRequest
 	return c.scan.CallUnary(ctx, req)
 }
 
+// ListChanges calls wqkv.v1.KV.ListChanges.
+func (c *kVClient) ListChanges(ctx context.Context, req *connect.Request[v1.ListChangesRequest]) (*connect.Response[v1.ListChangesResponse], error) {
+	return c.listChanges.CallUnary(ctx, req)
+}
+
+// Lookup calls wqkv.v1.KV.Lookup.
+func (c *kVClient) Lookup(ctx context.Context, req *connect.Request[v1.LookupRequest]) (*connect.Response[v1.LookupResponse], error) {
+	return c.lookup.CallUnary(ctx, req)
+}
+
+// Watch calls wqkv.v1.KV.Watch.
+func (c *kVClient) Watch(ctx context.Context, req *connect.Request[v1.WatchRequest]) (*connect.ServerStreamForClient[v1.WatchResponse], error) {
+	return c.watch.CallServerStream(ctx, req)
+}
+
 // KVHandler is an implementation of the wqkv.v1.KV service.
 type KVHandler interface {
 	// Get is a linearizable read of one key.
@@ -257,6 +306,13 @@ type KVHandler interface {
 	Void(context.Context, *connect.Request[v1.VoidRequest]) (*connect.Response[v1.VoidResponse], error)
 	// Scan lists keys in hash order, one page per call.
 	Scan(context.Context, *connect.Request[v1.ScanRequest]) (*connect.Response[v1.ScanResponse], error)
+	// ListChanges lists a key's changes, newest first, one page per call. It includes every write that was
+	// acknowledged before the call.
+	ListChanges(context.Context, *connect.Request[v1.ListChangesRequest]) (*connect.Response[v1.ListChangesResponse], error)
+	// Lookup is a linearizable read of a write's state. Unlike Resolve, it changes nothing.
+	Lookup(context.Context, *connect.Request[v1.LookupRequest]) (*connect.Response[v1.LookupResponse], error)
+	// Watch streams committed changes, in order per key, at least once and with no gap.
+	Watch(context.Context, *connect.Request[v1.WatchRequest], *connect.ServerStream[v1.WatchResponse]) error
 }
 
 // NewKVHandler builds an HTTP handler from the service implementation. It returns the path on which
@@ -332,6 +388,24 @@ func NewKVHandler(svc KVHandler, opts ...connect.HandlerOption) (string, http.Ha
 		connect.WithSchema(kVMethods.ByName("Scan")),
 		connect.WithHandlerOptions(opts...),
 	)
+	kVListChangesHandler := connect.NewUnaryHandler(
+		KVListChangesProcedure,
+		svc.ListChanges,
+		connect.WithSchema(kVMethods.ByName("ListChanges")),
+		connect.WithHandlerOptions(opts...),
+	)
+	kVLookupHandler := connect.NewUnaryHandler(
+		KVLookupProcedure,
+		svc.Lookup,
+		connect.WithSchema(kVMethods.ByName("Lookup")),
+		connect.WithHandlerOptions(opts...),
+	)
+	kVWatchHandler := connect.NewServerStreamHandler(
+		KVWatchProcedure,
+		svc.Watch,
+		connect.WithSchema(kVMethods.ByName("Watch")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/wqkv.v1.KV/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case KVGetProcedure:
@@ -356,6 +430,12 @@ func NewKVHandler(svc KVHandler, opts ...connect.HandlerOption) (string, http.Ha
 			kVVoidHandler.ServeHTTP(w, r)
 		case KVScanProcedure:
 			kVScanHandler.ServeHTTP(w, r)
+		case KVListChangesProcedure:
+			kVListChangesHandler.ServeHTTP(w, r)
+		case KVLookupProcedure:
+			kVLookupHandler.ServeHTTP(w, r)
+		case KVWatchProcedure:
+			kVWatchHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -407,4 +487,16 @@ func (UnimplementedKVHandler) Void(context.Context, *connect.Request[v1.VoidRequ
 
 func (UnimplementedKVHandler) Scan(context.Context, *connect.Request[v1.ScanRequest]) (*connect.Response[v1.ScanResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.KV.Scan is not implemented"))
+}
+
+func (UnimplementedKVHandler) ListChanges(context.Context, *connect.Request[v1.ListChangesRequest]) (*connect.Response[v1.ListChangesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.KV.ListChanges is not implemented"))
+}
+
+func (UnimplementedKVHandler) Lookup(context.Context, *connect.Request[v1.LookupRequest]) (*connect.Response[v1.LookupResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.KV.Lookup is not implemented"))
+}
+
+func (UnimplementedKVHandler) Watch(context.Context, *connect.Request[v1.WatchRequest], *connect.ServerStream[v1.WatchResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.KV.Watch is not implemented"))
 }
