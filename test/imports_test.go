@@ -74,7 +74,7 @@ func TestImportsPointOneWay(t *testing.T) {
 func TestDeterministicCoreImportsNoIO(t *testing.T) {
 	imports := listPackages(t, "Imports")
 	for _, name := range []string{"quorum", "replica", "shard", "health", "planner", "engine", "event",
-		"archive", "filesync", "lookup",
+		"archive", "historyfile", "filesync", "lookup",
 		"kv", "kv/legacy", "kv/legacy/wallclock", "keys", "outcome", "payment", "secret", "stateformat"} {
 		requireNoImport(t, imports, "internal/core/"+name, "os", "net", "net/http", "syscall", "crypto/rand", "internal/network/transport")
 	}

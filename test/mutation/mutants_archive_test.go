@@ -11,7 +11,7 @@ func init() {
 		testPackage: "core/archive", testName: "TestMergeStepMustStartWhereThePreviousOneEnded",
 	}, mutant{
 		name: "damaged_archive_page_is_absent", file: "core/archive/file.go",
-		original: `return f.newDamageError("page %d has a wrong checksum", index)`, replacement: "return nil",
+		original: `return f.NewDamageError("page %d has a wrong checksum", index)`, replacement: "return nil",
 		testPackage: "core/archive", testName: "TestDamageIsNeverAnAbsentRecord",
 	}, mutant{
 		name: "dropped_archive_file_keeps_horizon", file: "core/archive/catalog.go",

@@ -111,7 +111,7 @@ func (b *Builder) measureRecords() (summary Summary, recordBytes int) {
 func (b *Builder) Build() (Descriptor, []byte, error) {
 	summary, recordBytes := b.measureRecords()
 	descriptor := Descriptor{Extent: b.extent, Summary: summary, HomePageCount: recordBytes/homeBytesPerPage + 1}
-	seed := descriptor.getChecksumSeed()
+	seed := descriptor.GetChecksumSeed()
 	b.sortEntries()
 	b.encodePages(&descriptor, seed)
 

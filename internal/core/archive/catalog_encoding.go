@@ -38,8 +38,8 @@ func appendRuns(dst []byte, runs []run) []byte {
 func ReadCatalog(reader *codec.Reader) Catalog {
 	var c Catalog
 	c.lastTail = reader.Uvarint()
-	c.expiryHorizon = readTime(reader)
-	c.lossHorizon = readTime(reader)
+	c.expiryHorizon = ReadTime(reader)
+	c.lossHorizon = ReadTime(reader)
 	c.runs = readRuns(reader, true)
 	if len(c.runs) > 0 && getTails(c.runs).Last != c.lastTail {
 		reader.Fail()

@@ -50,8 +50,21 @@ func (r Range) findPart(value uint64, partCount int) int {
 // getShare returns the size of r as a share of all hashes.
 func (r Range) getShare() float64 { return (float64(r.Last-r.First) + 1) / (1 << 64) }
 
+// Kind tells which of a shard's two archives a file belongs to. Each has its own tails and catalog.
+type Kind uint8
+
+const (
+	// OutcomeKind files have the format of this package.
+	OutcomeKind Kind = iota
+	// HistoryKind files have that of package historyfile, and always cover AllHashes.
+	HistoryKind
+	// KindCount is the number of kinds.
+	KindCount
+)
+
 // Extent is the rectangle that a file covers.
 type Extent struct {
+	Kind Kind
 	// Tails are the numbers of frozen tails, which start at 1.
 	Tails  Range
 	Hashes Range
@@ -64,12 +77,26 @@ type Descriptor struct {
 	Summary
 	// HomePageCount pages divide Hashes evenly. PageCount is higher if records overflow the last of them.
 	HomePageCount, PageCount int
-	// FilterPageCount is the size of the filter, which follows those pages.
+	// FilterPageCount is the size of the filter, which follows those pages. A history file has its index there,
+	// and no home pages.
 	FilterPageCount int
+	HistorySpan
+}
+
+// HistorySpan is zero unless a file is of HistoryKind.
+type HistorySpan struct {
+	// FirstPosition is the first of the RecordCount consecutive positions of the file.
+	FirstPosition uint64
+	// PreviousSum is the wrapping sum of the checksums of all records of the shard before FirstPosition.
+	PreviousSum uint64
+	// MinTime is that of the earliest record, rounded down.
+	MinTime Time
+	// RecordBytes is the size of the records in memory.
+	RecordBytes int
 }
 
 const (
-	// fileFormat starts an encoded descriptor. The files have no header, since nothing reads one without its descriptor.
+	// fileFormat plus the kind starts an encoded descriptor. The files have no header, since nothing reads one without its descriptor.
 	fileFormat = 1
 	// MaxFileBytes bounds what a descriptor from a peer or a backup can make a node allocate or fetch.
 	MaxFileBytes = 256 << 20
@@ -80,13 +107,19 @@ func (d *Descriptor) GetFileBytes() int64 { return int64(d.PageCount+d.FilterPag
 
 // AppendTo appends the encoding of d.
 func (d *Descriptor) AppendTo(dst []byte) []byte {
-	dst = append(dst, fileFormat)
+	dst = append(dst, fileFormat+byte(d.Kind))
 	dst = append(dst, d.Name[:]...)
 	dst = d.appendExtent(dst)
 	dst = codec.AppendUint64(dst, d.Sum)
 	dst = binary.AppendUvarint(dst, uint64(d.MaxTime))
 	for _, count := range [...]int{d.RecordCount, d.HomePageCount, d.PageCount, d.FilterPageCount} {
 		dst = binary.AppendUvarint(dst, uint64(count))
+	}
+	if d.Kind == HistoryKind {
+		dst = binary.AppendUvarint(dst, d.FirstPosition)
+		dst = codec.AppendUint64(dst, d.PreviousSum)
+		dst = binary.AppendUvarint(dst, uint64(d.MinTime))
+		dst = binary.AppendUvarint(dst, uint64(d.RecordBytes))
 	}
 	return dst
 }
@@ -105,18 +138,25 @@ func (e Extent) isValid() bool {
 // ReadDescriptor decodes what AppendTo wrote. It fails reader if the fields describe no possible file.
 func ReadDescriptor(reader *codec.Reader) Descriptor {
 	var d Descriptor
-	format := reader.Byte()
+	d.Kind = Kind(reader.Byte() - fileFormat)
 	copy(d.Name[:], reader.Take(len(d.Name)))
 	d.Tails = Range{First: reader.Uvarint(), Last: reader.Uvarint()}
 	d.Hashes = Range{First: reader.Uint64(), Last: reader.Uint64()}
 	d.Sum = reader.Uint64()
-	d.MaxTime = readTime(reader)
+	d.MaxTime = ReadTime(reader)
 	d.RecordCount = reader.Count(MaxFileBytes / recordHeaderBytes)
 	d.HomePageCount = reader.Count(MaxFileBytes / pageBytes)
 	d.PageCount = reader.Count(MaxFileBytes / pageBytes)
 	d.FilterPageCount = reader.Count(MaxFileBytes / pageBytes)
 	hasValidSizes := 1 <= d.HomePageCount && d.HomePageCount <= d.PageCount && d.FilterPageCount > 0
-	if format != fileFormat || !d.isValid() || !hasValidSizes || d.MaxTime > MaxTime || d.GetFileBytes() > MaxFileBytes {
+	if d.Kind == HistoryKind {
+		d.FirstPosition = reader.Uvarint()
+		d.PreviousSum = reader.Uint64()
+		d.MinTime = ReadTime(reader)
+		d.RecordBytes = reader.Count(MaxFileBytes)
+		hasValidSizes = d.FirstPosition > 0 && d.RecordCount > 0 && d.PageCount > 0 && d.FilterPageCount > 0 && d.Hashes == AllHashes
+	}
+	if d.Kind >= KindCount || !d.isValid() || !hasValidSizes || d.MaxTime > MaxTime || d.GetFileBytes() > MaxFileBytes {
 		reader.Fail()
 	}
 	return d
@@ -133,6 +173,7 @@ func (e *DamageError) Error() string {
 }
 func (e *DamageError) Unwrap() error { return e.Cause }
 
-func (d *Descriptor) newDamageError(format string, arguments ...any) error {
+// NewDamageError returns a *DamageError for the file of d.
+func (d *Descriptor) NewDamageError(format string, arguments ...any) error {
 	return &DamageError{Name: d.Name, Cause: fmt.Errorf(format, arguments...)}
 }

@@ -39,9 +39,9 @@ func (f File) VisitRecords(hashes Range, visit func(Record)) error {
 			record := getFirstRecord(data)
 			switch {
 			case record == nil:
-				return false, f.newDamageError("page %d ends inside a record", index)
+				return false, f.NewDamageError("page %d ends inside a record", index)
 			case record.getHash() < previousHash || record.getTime() > f.MaxTime:
-				return false, f.newDamageError("hash %016x in page %d is out of order, or its time is after %d", record.getHash(), index, f.MaxTime)
+				return false, f.NewDamageError("hash %016x in page %d is out of order, or its time is after %d", record.getHash(), index, f.MaxTime)
 			case hashes.Contains(record.getHash()):
 				visit(record.decode())
 			}
@@ -58,18 +58,18 @@ func (d *Descriptor) findHomeIndex(hash uint64) int { return d.Hashes.findPart(h
 func (f File) visitPages(firstIndex, pagesPerRead int, visit func(index int, current page) (needsNext bool, err error)) error {
 	buffer := readBuffers.Get().(*[scanPageCount * pageBytes]byte)
 	defer readBuffers.Put(buffer)
-	seed := f.getChecksumSeed()
+	seed := f.GetChecksumSeed()
 	var unread []byte
 	for index := firstIndex; index < f.PageCount; index++ {
 		if len(unread) == 0 {
 			unread = buffer[:min(pagesPerRead, f.PageCount-index)*pageBytes]
-			if err := f.readAt(unread, int64(index)*pageBytes); err != nil {
+			if err := f.ReadFull(unread, int64(index)*pageBytes); err != nil {
 				return err
 			}
 		}
 		current, ok := decodePage(unread[:pageBytes], seed+uint64(index))
 		if !ok {
-			return f.newDamageError("page %d has a wrong checksum", index)
+			return f.NewDamageError("page %d has a wrong checksum", index)
 		}
 		needsNext, err := visit(index, current)
 		if !needsNext || err != nil {
@@ -77,16 +77,17 @@ func (f File) visitPages(firstIndex, pagesPerRead int, visit func(index int, cur
 		}
 		unread = unread[pageBytes:]
 	}
-	return f.newDamageError("the last page, %d, overflows", f.PageCount-1)
+	return f.NewDamageError("the last page, %d, overflows", f.PageCount-1)
 }
 
-func (f File) readAt(buffer []byte, offset int64) error {
+// ReadFull fills buffer from offset. A file that ends earlier is damaged.
+func (f File) ReadFull(buffer []byte, offset int64) error {
 	size, err := f.Data.ReadAt(buffer, offset)
 	switch {
 	case size == len(buffer):
 		return nil
 	case errors.Is(err, io.EOF):
-		return f.newDamageError("it ends before offset %d, expected %d bytes", offset+int64(len(buffer)), f.GetFileBytes())
+		return f.NewDamageError("it ends before offset %d, expected %d bytes", offset+int64(len(buffer)), f.GetFileBytes())
 	}
 	return fmt.Errorf("read archive file %s at offset %d: %w", f.Name, offset, err)
 }
@@ -104,14 +105,14 @@ func (d *Descriptor) ReadFilter(source io.Reader) (Filter, error) {
 	block := make([]byte, d.FilterPageCount*pageBytes)
 	_, err := io.ReadFull(source, block)
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return Filter{}, d.newDamageError("it ends inside its filter, expected %d bytes", d.GetFileBytes())
+		return Filter{}, d.NewDamageError("it ends inside its filter, expected %d bytes", d.GetFileBytes())
 	}
 	if err != nil {
 		return Filter{}, fmt.Errorf("read the filter of archive file %s: %w", d.Name, err)
 	}
-	filter, ok := decodeFilter(block, d.getChecksumSeed()+uint64(d.PageCount))
+	filter, ok := decodeFilter(block, d.GetChecksumSeed()+uint64(d.PageCount))
 	if !ok {
-		return Filter{}, d.newDamageError("the filter has a wrong checksum or wrong sizes")
+		return Filter{}, d.NewDamageError("the filter has a wrong checksum or wrong sizes")
 	}
 	return filter, nil
 }
@@ -125,7 +126,7 @@ func (f File) VerifyName() error {
 	}
 	actual := Name(digest.Sum(nil))
 	if actual != f.Name {
-		return f.newDamageError("its %d bytes have the SHA-256 %s, expected %d bytes", size, actual, f.GetFileBytes())
+		return f.NewDamageError("its %d bytes have the SHA-256 %s, expected %d bytes", size, actual, f.GetFileBytes())
 	}
 	return nil
 }
@@ -145,15 +146,15 @@ func (f File) VerifyRecords() error {
 		for data := current.records; len(data) > 0; {
 			record := getFirstRecord(data)
 			if record == nil {
-				return false, f.newDamageError("page %d ends inside a record", index)
+				return false, f.NewDamageError("page %d ends inside a record", index)
 			}
 			hash := record.getHash()
 			if hash < previousHash || !f.Hashes.Contains(hash) || !filter.MayContain(hash) {
-				return false, f.newDamageError("hash %016x in page %d is out of order, or not in the filter", hash, index)
+				return false, f.NewDamageError("hash %016x in page %d is out of order, or not in the filter", hash, index)
 			}
 			homeIndex := f.findHomeIndex(hash)
 			if homeIndex < firstReachingIndex || homeIndex > index {
-				return false, f.newDamageError("a lookup from page %d misses hash %016x in page %d", homeIndex, hash, index)
+				return false, f.NewDamageError("a lookup from page %d misses hash %016x in page %d", homeIndex, hash, index)
 			}
 			summary.addRecord(record)
 			previousHash = hash
@@ -165,7 +166,7 @@ func (f File) VerifyRecords() error {
 		return index < f.PageCount-1 || current.overflows, nil
 	})
 	if err == nil && summary != f.Summary {
-		return f.newDamageError("its records have the summary %+v, expected %+v", summary, f.Summary)
+		return f.NewDamageError("its records have the summary %+v, expected %+v", summary, f.Summary)
 	}
 	return err
 }

@@ -215,20 +215,20 @@ func TestReadErrorIsNotDamage(t *testing.T) {
 func TestVerifyRecordsFindsFaultsOfTheBuilder(t *testing.T) {
 	records := generateOutcomes(1, 2000)
 	descriptor, content := buildFile(t, firstTail, records)
-	seed := descriptor.getChecksumSeed()
+	seed := descriptor.GetChecksumSeed()
 	editPages := func(edit func(block []byte)) []byte {
 		edited := slices.Clone(content)
 		for index := range descriptor.PageCount {
 			block := edited[index*pageBytes:][:pageBytes]
 			edit(block)
-			sealBlock(block, seed+uint64(index))
+			SealBlock(block, seed+uint64(index))
 		}
 		return edited
 	}
 	wrongFilter := slices.Clone(content)
 	filterBlock := wrongFilter[descriptor.PageCount*pageBytes:]
 	clear(filterBlock[filterHeaderBytes:][:1000])
-	sealBlock(filterBlock, seed+uint64(descriptor.PageCount))
+	SealBlock(filterBlock, seed+uint64(descriptor.PageCount))
 	for name, faulty := range map[string][]byte{
 		"changed body":     editPages(func(block []byte) { block[pageHeaderBytes+recordHeaderBytes]++ }),
 		"missing overflow": editPages(func(block []byte) { block[overflowOffset] = 0 }),
@@ -288,7 +288,7 @@ func TestMergeRefusesMalformedInput(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			faulty := slices.Clone(content)
 			edit(faulty[pageHeaderBytes+recordHeaderBytes:])
-			sealBlock(faulty[:pageBytes], descriptor.getChecksumSeed())
+			SealBlock(faulty[:pageBytes], descriptor.GetChecksumSeed())
 			merge := Merge{Extent: Extent{Tails: firstTail.Tails, Hashes: Range{First: 0, Last: 100}}, Inputs: []*Descriptor{&descriptor}}
 			err := new(Builder).LoadMerge(merge, func(Name) io.ReaderAt { return bytes.NewReader(faulty) })
 			if _, ok := errors.AsType[*DamageError](err); !ok {

@@ -35,13 +35,13 @@ func appendFilter(dst []byte, builder *xorfilter.BinaryFuseBuilder, hashes []uin
 		return nil, err
 	}
 	output.Write(make([]byte, (pageBytes-output.Len()%pageBytes)%pageBytes))
-	sealBlock(output.Bytes()[len(dst):], seed)
+	SealBlock(output.Bytes()[len(dst):], seed)
 	return output.Bytes(), nil
 }
 
 // decodeFilter checks the sizes itself, because the library allocates and indexes by them without a check.
 func decodeFilter(block []byte, seed uint64) (filter Filter, ok bool) {
-	if !isBlockIntact(block, seed) {
+	if !IsBlockIntact(block, seed) {
 		return Filter{}, false
 	}
 	fingerprintCount := uint64(binary.LittleEndian.Uint32(block[fingerprintCountOffset:]))

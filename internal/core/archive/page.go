@@ -32,21 +32,22 @@ type page struct {
 	overflows bool
 }
 
-// getChecksumSeed ties checksums to the file. The seed of a page adds its index, and that of the filter adds
+// GetChecksumSeed ties checksums to the file. The seed of a page adds its index, and that of the filter adds
 // PageCount, so an intact page from another file or another offset is damage. It covers every field that selects
 // a home page, since a lookup in a wrong one would find nothing.
-func (d *Descriptor) getChecksumSeed() uint64 {
+func (d *Descriptor) GetChecksumSeed() uint64 {
 	var buffer [56]byte
 	fields := codec.AppendUint64(d.appendExtent(buffer[:0]), d.Sum)
 	return xxh3.Hash(codec.AppendUint64(fields, uint64(d.HomePageCount)))
 }
 
-// sealBlock sets the checksum that block starts with.
-func sealBlock(block []byte, seed uint64) {
+// SealBlock sets the checksum that block starts with.
+func SealBlock(block []byte, seed uint64) {
 	binary.LittleEndian.PutUint64(block, xxh3.HashSeed(block[checksumBytes:], seed))
 }
 
-func isBlockIntact(block []byte, seed uint64) bool {
+// IsBlockIntact reports whether block starts with the checksum that SealBlock would set.
+func IsBlockIntact(block []byte, seed uint64) bool {
 	return binary.LittleEndian.Uint64(block) == xxh3.HashSeed(block[checksumBytes:], seed)
 }
 
@@ -58,14 +59,20 @@ func (p page) appendTo(dst []byte, seed uint64) []byte {
 	dst = codec.AppendBool(dst, p.overflows)
 	dst = append(dst, p.records...)
 	dst = append(dst, make([]byte, pagePayloadBytes-len(p.records))...)
-	sealBlock(dst[start:], seed)
+	SealBlock(dst[start:], seed)
 	return dst
 }
 
 func decodePage(block []byte, seed uint64) (decoded page, ok bool) {
 	size := int(binary.LittleEndian.Uint16(block[sizeOffset:]))
-	if size > pagePayloadBytes || !isBlockIntact(block, seed) {
+	if size > pagePayloadBytes || !IsBlockIntact(block, seed) {
 		return page{}, false
 	}
 	return page{records: block[pageHeaderBytes:][:size], overflows: block[overflowOffset] != 0}, true
+}
+
+// PadToPage appends zeros up to the end of the last page of content, and returns the page count.
+func PadToPage(content []byte) (padded []byte, pageCount int) {
+	padded = append(content, make([]byte, (pageBytes-len(content)%pageBytes)%pageBytes)...)
+	return padded, len(padded) / pageBytes
 }

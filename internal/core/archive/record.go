@@ -20,7 +20,8 @@ func ConvertTime(unixMs int64) Time {
 	return Time((min(max(unixMs, 0), int64(MaxTime)*1000) + 999) / 1000)
 }
 
-func readTime(reader *codec.Reader) Time {
+// ReadTime decodes a Time that was appended as a uvarint.
+func ReadTime(reader *codec.Reader) Time {
 	seconds := reader.Uvarint()
 	if seconds > math.MaxUint32 {
 		reader.Fail()

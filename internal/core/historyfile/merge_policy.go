@@ -1,0 +1,44 @@
+package historyfile
+
+// A statement reads one block of each file that it passes, and a catalog is replicated state, so both need few files.
+// But each merge costs a record another build and five copies, and the feed decodes a whole file at once. Files are
+// therefore merged in wide tiers, and only up to a size.
+
+import "bunting.example/wqkv/internal/core/archive"
+
+const (
+	// minInputCount files are merged before they are a tier, if they make a file of nearly the full size.
+	minInputCount = 6
+	// maxExaminedFiles bounds the work of planning. Older files have had their chance.
+	maxExaminedFiles = 1024
+)
+
+// MergePolicy chooses the next merge. Only a leader consults it, so it may differ between nodes and over time.
+type MergePolicy struct {
+	// TierFileCount files of similar size are merged. It is at least 4.
+	TierFileCount int
+	// RecordBytes bounds the records of a merged file.
+	RecordBytes int
+}
+
+// PlanMerge returns the next merge for catalog, or false if it needs none. It prefers the newest and fewest files,
+// so that one without a good copy does not stop the merges of its successors.
+func (p MergePolicy) PlanMerge(catalog *Catalog) (extent archive.Extent, ok bool) {
+	files := catalog.files[max(len(catalog.files)-maxExaminedFiles, 0):]
+	for last := len(files) - 1; last > 0; last-- {
+		var totalBytes, largestBytes int
+		for first := last; first >= 0 && totalBytes+files[first].RecordBytes <= p.RecordBytes; first-- {
+			totalBytes += files[first].RecordBytes
+			largestBytes = max(largestBytes, files[first].RecordBytes)
+			requiredCount := p.TierFileCount
+			if totalBytes >= p.RecordBytes/4*3 {
+				requiredCount = min(requiredCount, minInputCount)
+			}
+			// Each rewrite of a record multiplies the size of its file, however uneven the tails are.
+			if last-first+1 >= requiredCount && 2*totalBytes >= requiredCount*largestBytes {
+				return GetExtent(files[first].Tails.First, files[last].Tails.Last), true
+			}
+		}
+	}
+	return archive.Extent{}, false
+}
