@@ -47,7 +47,7 @@ func requireLayers(t *testing.T, dependencies map[string][]string, layers [][]st
 // stateLayers are the packages of a shard's state machine.
 var stateLayers = [][]string{
 	{"internal/core/stateformat"},
-	{"internal/core/secret", "internal/core/kv/legacy/wallclock"},
+	{"internal/core/secret", "internal/core/kv/legacy/wallclock", "internal/core/history"},
 	{"internal/core/keys", "internal/core/outcome"},
 	{"internal/core/payment"},
 	{"internal/core/kv/legacy"},
@@ -75,7 +75,7 @@ func TestDeterministicCoreImportsNoIO(t *testing.T) {
 	imports := listPackages(t, "Imports")
 	for _, name := range []string{"quorum", "replica", "shard", "health", "planner", "engine", "event",
 		"archive", "historyfile", "filesync", "lookup",
-		"kv", "kv/legacy", "kv/legacy/wallclock", "keys", "outcome", "payment", "secret", "stateformat"} {
+		"kv", "kv/legacy", "kv/legacy/wallclock", "history", "keys", "outcome", "payment", "secret", "stateformat"} {
 		requireNoImport(t, imports, "internal/core/"+name, "os", "net", "net/http", "syscall", "crypto/rand", "internal/network/transport")
 	}
 }

@@ -60,6 +60,7 @@ func ReadCheck(reader *codec.Reader) Check {
 // check, so this is the last step before a proposal. A check of no tail is omitted: any protocol version accepts that.
 func AppendChecked(dst, encoded []byte, check Check) []byte {
 	kind, flags, rest := cutHeader(encoded)
+	flags &^= FlagTimed
 	if check.LastTail == 0 {
 		return append(appendHeader(dst, kind, flags&^FlagChecked), rest...)
 	}

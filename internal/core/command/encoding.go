@@ -11,9 +11,9 @@ import (
 	"bunting.example/wqkv/internal/base/codec"
 )
 
-// AppendTo appends the encoding of c: header, key, a write's identity and its first send, the shard count if needed, arguments.
+// AppendTo appends the encoding of c: header, key, a write's identity and its first send, the shard count if needed, the annotation, arguments.
 func (c *Command) AppendTo(dst []byte) []byte {
-	flags := c.getHeaderFlags() &^ FlagChecked
+	flags := c.getHeaderFlags() &^ (FlagChecked | FlagTimed)
 	dst = codec.AppendBytes(appendHeader(dst, c.Kind, flags), c.Key)
 	if c.Kind.IsWrite() {
 		dst = append(dst, c.RequestID[:]...)
@@ -26,6 +26,9 @@ func (c *Command) AppendTo(dst []byte) []byte {
 	}
 	if c.Kind.NeedsShardCount() {
 		dst = binary.AppendUvarint(dst, uint64(c.ShardCount))
+	}
+	if flags&FlagAnnotated != 0 {
+		dst = c.appendAnnotation(dst)
 	}
 	return c.appendArguments(dst)
 }
@@ -73,7 +76,7 @@ func (c *Command) Decode(src []byte) error {
 	c.Key = reader.Bytes()
 	if c.Kind.IsWrite() && c.Flags&^knownFlags == 0 && (c.Kind == Resolve || c.Flags&FlagResolvedWrite == 0) {
 		copy(c.RequestID[:], reader.Take(len(c.RequestID)))
-	} else if c.Flags != 0 {
+	} else if c.Flags&^FlagTimed != 0 && (c.Kind != Credit || c.Flags&^FlagTimed != FlagAnnotated) {
 		reader.Fail()
 	}
 	if c.Flags&flagFirstSent != 0 {
@@ -92,6 +95,9 @@ func (c *Command) Decode(src []byte) error {
 	}
 	if c.Kind.NeedsShardCount() {
 		c.ShardCount = uint32(reader.Count(maxShardID))
+	}
+	if c.Flags&FlagAnnotated != 0 {
+		c.readAnnotation(&reader)
 	}
 	c.readArguments(&reader)
 	return reader.Finish()

@@ -25,10 +25,15 @@ const (
 	FlagResolvedWrite Flags = 1 << 10
 	// FlagChecked means that a Check follows the header. Only AppendChecked encodes it, and Validate refuses it.
 	FlagChecked Flags = 1 << 11
+	// FlagAnnotated announces what only history needs: IdempotencyKey and Metadata of a write, or the Value of a Credit.
+	// AppendTo sets it for Metadata. Without that, the router sets it, since it knows the cluster's protocol version.
+	FlagAnnotated Flags = 1 << 13
+	// FlagTimed means that the leader's time ends the entry. Only AppendTimed encodes it, and Validate refuses it.
+	FlagTimed Flags = 1 << 14
 
 	shortHeaderFlags = FlagSmallOutcome | FlagDefaultMinimum | FlagIdempotencyKey
 	// knownFlags are those that Decode accepts.
-	knownFlags = shortHeaderFlags | flagFirstSent | flagSentAt | FlagResolvedWrite | FlagChecked
+	knownFlags = shortHeaderFlags | flagFirstSent | flagSentAt | FlagResolvedWrite | FlagChecked | FlagAnnotated | FlagTimed
 )
 
 const (
@@ -48,7 +53,7 @@ func appendHeader(dst []byte, kind Kind, flags Flags) []byte {
 	return append(dst, byte(kind)|byte(flags))
 }
 
-// cutHeader returns the header of an encoded command and what follows it and its check. The kind is 0 if the header is malformed.
+// cutHeader returns the header of an encoded command and what is between its check and its time. The kind is 0 if the header is malformed.
 func cutHeader(encoded []byte) (kind Kind, flags Flags, rest []byte) {
 	if len(encoded) == 0 {
 		return 0, 0, nil
@@ -66,7 +71,14 @@ func cutHeader(encoded []byte) (kind Kind, flags Flags, rest []byte) {
 	if flags&FlagChecked != 0 && ReadCheck(&reader).LastTail == 0 || reader.Err() != nil {
 		return 0, 0, nil
 	}
-	return Kind(encoded[1]), flags, encoded[len(encoded)-reader.Len():]
+	rest = encoded[len(encoded)-reader.Len():]
+	if flags&FlagTimed != 0 {
+		if len(rest) < timeBytes {
+			return 0, 0, nil
+		}
+		rest = rest[:len(rest)-timeBytes]
+	}
+	return Kind(encoded[1]), flags, rest
 }
 
 // PeekKind returns the kind of an encoded command, or 0 if it has no header.

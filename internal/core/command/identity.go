@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"time"
+	"unsafe"
 )
 
 // MaxIdempotencyKeyBytes bounds an idempotency key.
@@ -14,16 +15,23 @@ const MaxIdempotencyKeyBytes = 255
 // ErrTwoIdentities refuses a write with both kinds of identity. Only one is recorded, so a Resolve of the other would be wrong.
 var ErrTwoIdentities = errors.New("request_id and idempotency_key are both set; expected one of them")
 
-// SetIdempotencyKey makes idempotencyKey the identity of a write. Only its digest is sent and stored. The
-// hash is cryptographic because the key may come from a third party.
+// SetIdempotencyKey makes idempotencyKey the identity of a write. Its digest decides what is a repeat,
+// and its text is only for history.
 func (c *Command) SetIdempotencyKey(idempotencyKey string) error {
 	if size := len(idempotencyKey); size == 0 || size > MaxIdempotencyKeyBytes {
 		return fmt.Errorf("idempotency_key has %d bytes; expected 1 to %d", size, MaxIdempotencyKeyBytes)
 	}
-	var buffer [MaxIdempotencyKeyBytes]byte
-	digest := sha256.Sum256(append(buffer[:0], idempotencyKey...))
-	c.RequestID, c.Flags = RequestID(digest[:]), c.Flags|FlagIdempotencyKey
+	// No one modifies IdempotencyKey, so it can share the string's bytes.
+	c.IdempotencyKey = unsafe.Slice(unsafe.StringData(idempotencyKey), len(idempotencyKey))
+	c.RequestID = digestIdempotencyKey(c.IdempotencyKey)
+	c.Flags |= FlagIdempotencyKey
 	return nil
+}
+
+// digestIdempotencyKey uses a cryptographic hash, because the key may come from a third party.
+func digestIdempotencyKey(idempotencyKey []byte) RequestID {
+	digest := sha256.Sum256(idempotencyKey)
+	return RequestID(digest[:])
 }
 
 // ParseIdentity sets the identity of a write from the text of its request ID or its idempotency key. The other must be empty.
@@ -63,13 +71,17 @@ func (c *Command) hasOwnFirstSend() bool {
 }
 
 func (c *Command) getHeaderFlags() Flags {
+	flags := c.Flags
 	if c.hasOwnFirstSend() {
-		return c.Flags | flagFirstSent
+		flags |= flagFirstSent
 	}
 	if c.Kind == Capture && c.Capture.SentAtMs != 0 {
-		return c.Flags | flagSentAt
+		flags |= flagSentAt
 	}
-	return c.Flags
+	if len(c.Metadata) > 0 {
+		flags |= FlagAnnotated
+	}
+	return flags
 }
 
 func (c *Command) validateIdentity() error {

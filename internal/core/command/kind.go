@@ -69,6 +69,10 @@ const (
 	AddFile Kind = 69
 	// DropFile gives up a file that has no good copy. Its period then counts as forgotten.
 	DropFile Kind = 70
+	// SetHistory sets the shard's history_retention.
+	SetHistory Kind = 96
+	// FreezeHistory turns the tail of the shard's history into the frozen tail, whose file is built next.
+	FreezeHistory Kind = 97
 )
 
 // kindProperties is a set of the facts that the methods of Kind report.
@@ -170,6 +174,15 @@ var kinds = [...]kindInfo{
 	DropFile: {
 		name: "drop_file", properties: isShardWide | isAllowedOnSystemShard, minVersion: protocol.Version5,
 		decode: adaptDecoder(decodeDropFile),
+	},
+
+	SetHistory: {
+		name: "set_history", properties: isLeaderOnly, minVersion: protocol.Version5,
+		decode: adaptDecoder(decodeSetHistory),
+	},
+	FreezeHistory: {
+		name: "freeze_history", properties: isLeaderOnly | preservesSnapshot, minVersion: protocol.Version5,
+		decode: adaptDecoder(decodeFreezeHistory),
 	},
 }
 

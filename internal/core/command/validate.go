@@ -22,6 +22,9 @@ func (c *Command) Validate(maxValueBytes int) error {
 	if c.Flags&FlagChecked != 0 {
 		return errCheckedByCaller
 	}
+	if c.Flags&FlagTimed != 0 {
+		return errTimedByCaller
+	}
 	if c.HasResolvedWrite() {
 		write := c.GetResolvedWrite()
 		return write.Validate(maxValueBytes)
@@ -33,6 +36,9 @@ func (c *Command) Validate(maxValueBytes int) error {
 		return fmt.Errorf("value has %d bytes; the limit is %d", len(c.Value), maxValueBytes)
 	}
 	if err := c.validateArguments(maxValueBytes); err != nil {
+		return err
+	}
+	if err := c.validateAnnotation(); err != nil {
 		return err
 	}
 	if c.Kind.IsWrite() {

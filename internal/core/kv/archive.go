@@ -2,11 +2,13 @@ package kv
 
 import (
 	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/outcome"
 )
 
-// applyArchiveStep executes a Freeze, an AddFile or a DropFile. It also runs during a restore, whose outcomes become files too.
+// applyArchiveStep executes an entry that moves outcomes or history into files, or sets history_retention.
+// It also runs during a restore, whose outcomes become files too.
 func (s *Store) applyArchiveStep(request *command.Command, result *command.Result) {
 	var hasEffect bool
 	switch {
@@ -15,10 +17,17 @@ func (s *Store) applyArchiveStep(request *command.Command, result *command.Resul
 		return
 	case request.Kind == command.Freeze:
 		hasEffect = s.outcomes.ApplyFreeze(request.GetFreeze())
+	case request.GetAddFile().File.Kind == archive.HistoryKind:
+		hasEffect = s.history.ApplyAddFile(request.GetAddFile().File)
 	case request.Kind == command.AddFile:
 		hasEffect = s.outcomes.ApplyAddFile(request.GetAddFile().File)
+	case request.Kind == command.SetHistory:
+		hasEffect = s.history.ApplySetting(request.GetSetHistory())
+	case request.Kind == command.FreezeHistory:
+		hasEffect = s.history.ApplyFreeze(request.GetFreezeHistory().Tail)
 	default:
-		hasEffect = s.outcomes.ApplyDropFile(request.GetDropFile())
+		drop := request.GetDropFile()
+		hasEffect = s.outcomes.ApplyDropFile(drop) || s.history.ApplyDropFile(drop.Name)
 	}
 	if !hasEffect {
 		result.Status = command.StatusRejected

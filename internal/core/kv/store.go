@@ -5,6 +5,7 @@ package kv
 
 import (
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/history"
 	"bunting.example/wqkv/internal/core/keys"
 	"bunting.example/wqkv/internal/core/outcome"
 	"bunting.example/wqkv/internal/core/payment"
@@ -16,6 +17,7 @@ type Store struct {
 	keys     *keys.State
 	outcomes *outcome.State
 	payments *payment.State
+	history  history.State
 	// secrets and restore are also read by those three.
 	secrets        secret.Ranges
 	restore        restoreState
@@ -65,6 +67,9 @@ func (s *Store) GetOutcomes() *outcome.State { return s.outcomes }
 // GetPayments returns the holds, the transfers and the clock, for queries. Only Apply may change them.
 func (s *Store) GetPayments() *payment.State { return s.payments }
 
+// GetHistory returns the records of changes, for queries and for OpenSnapshot. Only Apply may change them.
+func (s *Store) GetHistory() *history.State { return &s.history }
+
 // Apply executes the log entry at index and overwrites *result, whose Value is
 // valid until the next call on s. keyHash must be command.HashEncodedKey(encoded).
 // A malformed entry changes nothing and gives StatusInvalid.
@@ -81,8 +86,9 @@ func (s *Store) Apply(index uint64, encoded []byte, keyHash uint64, result *comm
 		return
 	}
 	s.noteHistory()
+	s.history.SetTime(request.GetTimeMs(encoded))
 	switch {
-	case !keys.IsWithinLimits(request.Key, request.Value) || len(request.Transfer.Destination) > command.MaxKeyBytes ||
+	case !keys.IsWithinLimits(request.Key, request.Value) || len(request.Transfer.Destination) > command.MaxKeyBytes || request.CheckAnnotation() != nil ||
 		request.Kind == command.Fence && request.GetFence().VersionFloor > command.MaxVersionFloor:
 		result.SetError(command.StatusInvalid, "key, value or version floor exceeds its limit")
 	case request.Kind == command.Restore:
@@ -102,7 +108,8 @@ func (s *Store) Apply(index uint64, encoded []byte, keyHash uint64, result *comm
 		}
 	case request.Kind == command.Stamp:
 		s.payments.ApplyStamp(request.GetStamp().UnixMs)
-	case request.Kind == command.Freeze || request.Kind == command.AddFile || request.Kind == command.DropFile:
+	case request.Kind == command.Freeze || request.Kind == command.AddFile || request.Kind == command.DropFile,
+		request.Kind == command.SetHistory || request.Kind == command.FreezeHistory:
 		s.applyArchiveStep(&request, result)
 	case request.Import.BackupID != s.restore.getActiveID():
 		s.refuseForRestore(result)
@@ -163,9 +170,9 @@ func (s *Store) Read(encoded []byte, keyHash uint64, result *command.Result) {
 // IsRestoring reports that the store refuses clients, deliveries and expiry until a restore has finished.
 func (s *Store) IsRestoring() bool { return s.restore.getActiveID() != 0 }
 
-// CountDataBytes returns the size of the keys, values, outcomes, holds and transfers. Unlike Stats, it is equal on equal replicas.
+// CountDataBytes returns the size of the keys, values, outcomes, holds, transfers and history in memory. Unlike Stats, it is equal on equal replicas.
 func (s *Store) CountDataBytes() int64 {
-	return s.keys.CountDataBytes() + s.outcomes.CountDataBytes() + s.payments.CountDataBytes()
+	return s.keys.CountDataBytes() + s.outcomes.CountDataBytes() + s.payments.CountDataBytes() + s.history.CountDataBytes()
 }
 
 // Stats returns the size of s in constant time.
@@ -174,7 +181,7 @@ func (s *Store) Stats() Stats {
 		KeyCount:       s.keys.CountKeys(),
 		OutcomeCount:   s.outcomes.CountRequestOutcomes(),
 		KeyBytes:       s.keys.CountMemoryBytes(),
-		OutcomeBytes:   s.outcomes.CountMemoryBytes() + s.payments.CountMemoryBytes(),
+		OutcomeBytes:   s.outcomes.CountMemoryBytes() + s.payments.CountMemoryBytes() + s.history.CountMemoryBytes(),
 		Payments:       PaymentStats{IdempotencyCount: s.outcomes.CountRetainedOutcomes(), Stats: s.payments.GetStats()},
 		IsRestoring:    s.IsRestoring(),
 		SavepointCount: s.CountSavepoints(),

@@ -9,6 +9,7 @@ import (
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/history"
 	"bunting.example/wqkv/internal/core/keys"
 	"bunting.example/wqkv/internal/core/outcome"
 	"bunting.example/wqkv/internal/core/payment"
@@ -20,6 +21,7 @@ type View struct {
 	Keys     keys.View
 	Outcomes outcome.View
 	Payments payment.View
+	History  history.Snapshot
 
 	version        protocol.Version
 	versionOffset  uint64
@@ -40,6 +42,7 @@ func (s *Store) OpenView() *View {
 		Keys:           s.keys.OpenView(),
 		Outcomes:       s.outcomes.OpenView(s.payments.GetClock().Ms),
 		Payments:       s.payments.OpenView(),
+		History:        s.history.OpenSnapshot(),
 		version:        s.version,
 		versionOffset:  s.versionOffset,
 		secrets:        s.secrets,

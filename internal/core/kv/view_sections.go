@@ -31,6 +31,7 @@ func (s *View) iterateSections(yield stateformat.YieldSection) {
 		s.yieldArchive,
 		s.Payments.YieldTransit,
 		s.Payments.YieldHolds,
+		s.History.YieldSections,
 	} {
 		if !yieldPart(yield) {
 			return
@@ -101,7 +102,8 @@ func (s *Store) loadSection(tag stateformat.SectionTag, fields *codec.Reader) {
 	case stateformat.ShardClockSection:
 		s.payments.LoadClockMs(int64(fields.Count(math.MaxInt64)))
 	default:
-		if !s.keys.LoadSection(tag, fields) && !s.outcomes.LoadSection(tag, fields) && !s.payments.LoadSection(tag, fields) {
+		if !s.keys.LoadSection(tag, fields) && !s.outcomes.LoadSection(tag, fields) && !s.payments.LoadSection(tag, fields) &&
+			!s.history.LoadSection(tag, fields) {
 			s.loadTableSection(tag, fields)
 		}
 	}

@@ -54,9 +54,14 @@ func appendIdentityFields(dst []byte, id command.RequestID, key []byte) []byte {
 
 // AppendArguments appends what Digest.Fingerprint covers.
 // It encodes the decoded fields again, because a varint has several encodings. It omits those in which two
-// attempts of a write can differ: the flags outside keptFlags, the shard count across a restore, and the times.
+// attempts of a write can differ: the flags outside keptFlags, the shard count across a restore, the times, the text
+// of the idempotency key, and the metadata of a closing.
 func AppendArguments(dst []byte, request *command.Command, keptFlags command.Flags, valueHash uint64) []byte {
 	arguments := *request
 	arguments.Value, arguments.Flags, arguments.ShardCount, arguments.FirstSentMs, arguments.Transfer.ClockMs = nil, request.Flags&keptFlags, 0, 0, 0
+	arguments.IdempotencyKey = nil
+	if request.Kind.IsClosing() {
+		arguments.Metadata = nil
+	}
 	return codec.AppendUint64(arguments.AppendTo(dst), valueHash)
 }

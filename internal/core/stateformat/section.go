@@ -63,6 +63,14 @@ const (
 // RestoreCursorSection has the cursors of a restore in progress, from protocol version 5 on.
 const RestoreCursorSection SectionTag = 78
 
+// These sections have the history of changes, from protocol version 5 on.
+const (
+	HistorySection        SectionTag = 96
+	HistoryCatalogSection SectionTag = 97
+	FrozenHistorySection  SectionTag = 98
+	HistoryTailSection    SectionTag = 99
+)
+
 // YieldSection takes one section, whose payload is valid until it returns. It returns false to end the iteration,
 // and so does every function that takes it.
 type YieldSection = func(tag SectionTag, payload []byte) bool
