@@ -48,6 +48,10 @@ func init() {
 			name: "former_member_is_released_at_once", file: "core/filesync/deletion.go", testName: moves,
 			original: "if s.isReleased || s.inventory.count(unlistedQueue) == 0 ||", replacement: "s.isReleased = true\nif s.isReleased ||",
 		},
+		{
+			name: "shard_never_lacks_copies", file: "core/filesync/status.go", testName: "TestWipingEachDiskInTurnLosesNoFile",
+			original: "s.replica.IsLeader() && status.FileCount > 0", replacement: "false",
+		},
 		// A savepoint and its pinned files have every outcome.
 		{
 			name: "pinned_file_is_deleted", file: "core/filesync/deletion.go", testName: resends,

@@ -7,22 +7,29 @@ import (
 
 	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/daemon/storage/memfs"
 )
 
-// runArchiveSeeds runs keyed writes, payments and backups under an unlimited retention, and the faults with the given names.
+// buildArchiveScenario has keyed writes, payments and backups under an unlimited retention.
+func (c *cluster) buildArchiveScenario() scenario {
+	s := buildProductionScenario(6, 5, 1)
+	s.clientCount, s.routerCount, s.keyCount, s.readPercent = 2, 1, 2, 10
+	s.requestInterval, s.paymentInterval, s.snapshotInterval = 30*millisecond, 30*millisecond, 200*millisecond
+	s.faultDuration, s.faultInterval = 2*time.Second, 200*millisecond
+	s.keyedPercent, s.undatedPercent = 80, 30
+	s.hasTinyArchive = true
+	s.settings.IdempotencyRetention = placement.UnlimitedRetention
+	s.options.RecoveryTimeout = shortRecoveryTimeout
+	s.options.Archive = c.drawArchiveOptions()
+	s.options.Archive.TailBytes = 150
+	return s
+}
+
+// runArchiveSeeds runs that scenario under the faults with the given names.
 func runArchiveSeeds(t *testing.T, faultNames []string, configure func(*scenario), expected ...string) {
 	t.Helper()
 	runDirectedSeeds(t, 16, func(c *cluster) {
-		s := buildProductionScenario(6, 5, 1)
-		s.clientCount, s.routerCount, s.keyCount, s.readPercent = 2, 1, 2, 10
-		s.requestInterval, s.paymentInterval, s.snapshotInterval = 30*millisecond, 30*millisecond, 200*millisecond
-		s.faultDuration, s.faultInterval = 2*time.Second, 200*millisecond
-		s.keyedPercent, s.undatedPercent = 80, 30
-		s.hasTinyArchive = true
-		s.settings.IdempotencyRetention = placement.UnlimitedRetention
-		s.options.RecoveryTimeout = shortRecoveryTimeout
-		s.options.Archive = c.drawArchiveOptions()
-		s.options.Archive.TailBytes = 150
+		s := c.buildArchiveScenario()
 		for _, name := range faultNames {
 			all := slices.Concat(faults, archiveFaults)
 			s.faults = append(s.faults, all[slices.IndexFunc(all, func(candidate fault) bool { return candidate.name == name })])
@@ -75,6 +82,38 @@ func TestFormerMemberKeepsScarceFiles(t *testing.T) {
 	runArchiveSeeds(t, []string{"holder drained beside members without files"}, func(s *scenario) {
 		s.faultDuration, s.settings.RebuildDelay = 4*time.Second, 200*millisecond
 	}, "replica removed", "archive: save refused by a full disk")
+}
+
+// The operator waits after each disk, as `wqkv status --check` does. The log returns long before the files.
+func TestWipingEachDiskInTurnLosesNoFile(t *testing.T) {
+	runDirectedSeeds(t, 12, func(c *cluster) {
+		s := c.buildArchiveScenario()
+		s.paymentInterval, s.requestInterval = 0, 100*millisecond
+		c.start(s)
+		c.runFor(2 * time.Second)
+		c.areClientsStopped = c.drawPercent(50)
+		shard := c.shards[1]
+		for _, victim := range c.drawMembers(shard) {
+			victim.stop(powerLoss)
+			victim.fs = memfs.New()
+			victim.refusesSaves = true
+			c.schedule(c.drawDuration(4*time.Second), func() { victim.refusesSaves = false })
+			victim.boot()
+			c.runUntil(progressTimeout, func() string {
+				if slices.ContainsFunc(c.nodes, func(n *node) bool { return !n.process.hasRecovered() }) {
+					return "a node has not recovered"
+				}
+				return ""
+			})
+			c.waitForCopies(shard)
+			if !shard.canCheckKeys(^nodeSet(0)) {
+				failf("a file has no good copy after the wipe of %s", victim.name)
+			}
+		}
+		c.areClientsStopped = true
+		c.runConvergencePhase()
+		c.runArchivePhase()
+	}, "archive: save refused by a full disk")
 }
 
 func TestDroppedFileRefusesItsWrites(t *testing.T) {
