@@ -59,10 +59,10 @@ func (s *Store) ListPinnedCatalogs(now time.Duration) (catalogs []archive.Catalo
 			catalogs = append(catalogs, pin.catalog)
 		}
 	}
-	// A Credit can create a savepoint before the step that leases it.
-	for _, unleased := range s.savepoints.list {
-		if len(unleased.leaseIDs)+len(unleased.backupLeaseIDs) == 0 && !unleased.isExpired(now) {
-			catalogs = append(catalogs, *unleased.view.Outcomes.GetCatalog())
+	// A Credit or an export can create a savepoint before the step by which a backup leases it.
+	for _, young := range s.savepoints.list {
+		if len(young.backupLeaseIDs) == 0 && !young.firstLease.isExpired(now) {
+			catalogs = append(catalogs, *young.view.Outcomes.GetCatalog())
 		}
 	}
 	return catalogs

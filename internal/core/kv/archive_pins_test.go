@@ -72,3 +72,17 @@ func TestSavepointOfACreditPinsItsFilesBeforeItsLease(t *testing.T) {
 	shard.RunSnapshotStep(t, command.SnapshotRequest{Step: command.SnapshotSavepoint, LeaseID: 1, Number: 5, IsBackup: true})
 	expectPinnedTails(t, shard, 0, 1)
 }
+
+// A backup that prepared at the same time as an export asks for the same number, and may arrive after a merge.
+func TestSavepointOfAnExportPinsItsFilesForOneLease(t *testing.T) {
+	shard := kvtest.NewShard()
+	addTailFile(shard)
+	export := command.SnapshotRequest{Step: command.SnapshotSavepoint, LeaseID: 1, Number: 1}
+	shard.RunSnapshotStep(t, export)
+	shard.ExpireSavepoints(1, 0)
+	addTailFile(shard)
+	expectPinnedTails(t, shard, command.SnapshotLeaseTimeout-time.Second, 1)
+	shard.RunSnapshotStep(t, export)
+	shard.ExpireSavepoints(1, command.SnapshotLeaseTimeout-time.Second)
+	expectPinnedTails(t, shard, command.SnapshotLeaseTimeout)
+}

@@ -47,6 +47,8 @@ type savepoint struct {
 	// keepers is zero until the first lease. Until then every replica keeps the savepoint.
 	keepers command.Keepers
 	leaseTimer
+	// firstLease is never renewed. While it lasts, the savepoint keeps its archive files for a backup that has yet to lease it.
+	firstLease leaseTimer
 	// backupLeaseIDs are not in leaseIDs, so that exports cannot use them up.
 	backupLeaseIDs []uint64
 }
@@ -89,6 +91,7 @@ func (s *Store) raiseSnapshotNumber(index, number uint64) {
 	if len(s.savepoints.list) < maxSavepoints {
 		created := &savepoint{previousNumber: s.savepoints.number, number: number, index: index, view: s.OpenView()}
 		created.isRenewed = true
+		created.firstLease.isRenewed = true
 		s.savepoints.list = append(s.savepoints.list, created)
 	}
 	s.savepoints.number = number
@@ -195,6 +198,7 @@ func (s *Store) ExpireSavepoints(self quorum.NodeID, now time.Duration) {
 	s.savepoints.expirePins(now)
 	s.releaseSavepointsIf(func(candidate *savepoint) bool {
 		candidate.applyRenewal(now)
+		candidate.firstLease.applyRenewal(now)
 		return candidate.isExpired(now) || candidate.keepers[0] != 0 && !slices.Contains(candidate.keepers[:], self)
 	})
 }

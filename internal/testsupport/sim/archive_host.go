@@ -73,6 +73,9 @@ func (p *process) runArchiveStep(latency time.Duration, perform, complete func()
 // StartArchiveJob implements engine.Host.
 func (p *process) StartArchiveJob(job *filesync.Job) {
 	c := p.cluster
+	if job.Kind == filesync.JobDelete {
+		p.deletionIndex = p.replicas[job.Shard].AppliedIndex
+	}
 	latency := p.drawArchiveLatency()
 	if job.Kind != filesync.JobRead {
 		latency += p.backgroundDelay + c.drawDuration(5*millisecond)

@@ -94,7 +94,13 @@ func (o *shardOracle) noteDeletion(deleter *process, name archive.Name) {
 	}
 	c.count("archive: file deleted")
 	file.keepers &^= deleter.bit
-	o.checkPins(deleter, file)
+	deleted := deletion{file, deleter.deletionIndex}
+	deleter.deletions = append(deleter.deletions, deleted)
+	for _, held := range o.pins {
+		if held.keeper == deleter {
+			o.checkPin(held, deleted)
+		}
+	}
 	if !slices.Contains(o.listed, file) {
 		return
 	}

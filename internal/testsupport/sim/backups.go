@@ -2,7 +2,7 @@ package sim
 
 // Some snapshots are backups, which go on to download their files while the shard merges. The oracle checks:
 //   - A backup's savepoint and the files of its catalog have every outcome.
-//   - A replica that has applied the backup's lease deletes none of those files before the backup releases them.
+//   - A replica that keeps the savepoint deletes none of those files from its creation until the backup releases them.
 
 import (
 	"slices"
@@ -15,11 +15,19 @@ const maxPinCount = 8
 
 // pin is a backup's claim on the files of one savepoint at one process.
 type pin struct {
-	leaseID uint64
-	keeper  *process
-	files   []*archiveFile
+	leaseID        uint64
+	keeper         *process
+	files          []*archiveFile
+	savepointIndex uint64
 	// stateCopyCount is the keeper's. A state copy ends the pin, which is not replicated state.
 	stateCopyCount uint64
+}
+
+// deletion is that of one file by one process.
+type deletion struct {
+	file *archiveFile
+	// appliedIndex is the replica's when it started the job.
+	appliedIndex uint64
 }
 
 type backupWorkload struct {
@@ -69,7 +77,11 @@ func (o *shardOracle) addPins(savepoint command.SnapshotRequest, answer command.
 			continue
 		}
 		files := o.listFiles(view.Outcomes.GetCatalog())
-		o.pins = append(o.pins, pin{savepoint.LeaseID, p, files, p.engine.GetStatus().Counters.StateCopiesInstalled})
+		held := pin{savepoint.LeaseID, p, files, index, p.engine.GetStatus().Counters.StateCopiesInstalled}
+		o.pins = append(o.pins, held)
+		for _, deleted := range p.deletions {
+			o.checkPin(held, deleted)
+		}
 		if isChecked || len(files) == 0 {
 			view.Release()
 			continue
@@ -89,13 +101,12 @@ func (o *shardOracle) removePins(isEnded func(pin) bool) {
 	o.pins = slices.DeleteFunc(o.pins, isEnded)
 }
 
-// checkPins precedes a deletion. The pins of abandoned backups end by a timeout, after the fault phase.
-func (o *shardOracle) checkPins(deleter *process, file *archiveFile) {
-	for _, held := range o.pins {
-		if o.cluster.isInjecting && held.keeper == deleter && slices.Contains(held.files, file) &&
-			held.stateCopyCount == deleter.engine.GetStatus().Counters.StateCopiesInstalled {
-			failf("shard %d: %s deletes file %.8s, which a backup has pinned", o.id, deleter.name, file.descriptor.Name)
-		}
+// checkPin allows a deletion that began before the savepoint: that of an orphan which another builder has added since.
+// The pins of abandoned backups end by a timeout, after the fault phase.
+func (o *shardOracle) checkPin(held pin, deleted deletion) {
+	if o.cluster.isInjecting && deleted.appliedIndex >= held.savepointIndex && slices.Contains(held.files, deleted.file) &&
+		held.stateCopyCount == held.keeper.engine.GetStatus().Counters.StateCopiesInstalled {
+		failf("shard %d: %s has deleted file %.8s of a backup's savepoint", o.id, held.keeper.name, deleted.file.descriptor.Name)
 	}
 }
 

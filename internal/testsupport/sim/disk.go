@@ -21,6 +21,9 @@ type diskState struct {
 	archive        observedDisk
 	// archiveTaskCount counts the archive's disk steps that have started and not completed.
 	archiveTaskCount int
+	// deletions are those of good copies. deletionIndex is that of the latest deletion job.
+	deletions     []deletion
+	deletionIndex uint64
 	// batch is what WriteBatch received in this iteration.
 	batch         []byte
 	batchSequence uint64
