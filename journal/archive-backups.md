@@ -42,6 +42,7 @@ Downloads go to the run's staging directory, which a repeat already took over fr
 | Replicated pins | They would survive a restart, but an abandoned one needs an expiry in the log, and every replica must then fetch superseded files |
 | **Every replica keeps the savepoint's catalog, under the lease that the log already renews** | Chosen. The view is released as soon as it is read |
 
+A Credit or an export can create the savepoint before the backup leases it, so each savepoint also pins its files for its first 30 s. The first version missed the export, which the [simulator](simulated-archive.md) found.
 A restart or a resource limit ends one replica's pin, and `--no-snapshot` has none. A file that no node has is then taken as merged, and the backup starts again with the files that it has.
 Files of few tails are downloaded first, since they are merged soonest. Only a file that the next catalog still lists is lost. A first version let a salvage omit a file after a timeout too,
 so a broken network at the operator's machine would have given a backup without outcomes, and the exit code 0. Now every node that has a replica must refuse the file.

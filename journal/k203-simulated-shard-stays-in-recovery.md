@@ -16,6 +16,6 @@ No message changes, and the leader may run an earlier release.
 
 **Wrong guess.** That the forced table of two voters had lost more than it may. Only n1 lost data, and n2 had every entry.
 
-**Tests.** `replica/tombstone_test.go`, two mutants, and the seed in `TestLeaderBehindTombstoneRecovers`, which now passes the check of the history. It was not tried on real processes.
+**Tests.** `replica/tombstone_test.go` and two mutants. The seed passed after the fix; its test was removed once later schedules no longer reached the case. It was not tried on real processes.
 
 **Cost.** None found.

@@ -4,6 +4,7 @@
 // A run injects faults under load, heals only a read quorum or only a write quorum and
 // requires progress, then heals everything and requires convergence. The invariants in
 // oracle.go are checked after every engine iteration, and linearizability at the end.
+// The archive has further ones, in archive_oracle.go, outcome_oracle.go and backups.go.
 package sim
 
 import (
