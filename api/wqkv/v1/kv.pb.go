@@ -2356,7 +2356,7 @@ type LookupResponse struct {
 	//	applied       the write took effect.
 	//	rejected      its condition failed; see reason.
 	//	canceled      Resolve, or a Capture or Void that came first, has canceled it.
-	//	pending       it is a transfer or a capture whose amount is in transit. Ask again.
+	//	pending       it is a transfer or a capture that is debited, and whose end is not known yet. Ask again.
 	//	held          it is a hold that is open.
 	//	captured      it is a hold whose amount has reached its destination.
 	//	voided        it is a hold whose amount has returned, by a Void or because the destination refused it.

@@ -91,6 +91,7 @@ type StreamOperation struct {
 	//	*StreamOperation_Capture
 	//	*StreamOperation_Void
 	//	*StreamOperation_Hold
+	//	*StreamOperation_Lookup
 	Request       isStreamOperation_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -221,6 +222,15 @@ func (x *StreamOperation) GetHold() *HoldRequest {
 	return nil
 }
 
+func (x *StreamOperation) GetLookup() *LookupRequest {
+	if x != nil {
+		if x, ok := x.Request.(*StreamOperation_Lookup); ok {
+			return x.Lookup
+		}
+	}
+	return nil
+}
+
 type isStreamOperation_Request interface {
 	isStreamOperation_Request()
 }
@@ -261,6 +271,10 @@ type StreamOperation_Hold struct {
 	Hold *HoldRequest `protobuf:"bytes,11,opt,name=hold,proto3,oneof"`
 }
 
+type StreamOperation_Lookup struct {
+	Lookup *LookupRequest `protobuf:"bytes,12,opt,name=lookup,proto3,oneof"`
+}
+
 func (*StreamOperation_Get) isStreamOperation_Request() {}
 
 func (*StreamOperation_Put) isStreamOperation_Request() {}
@@ -278,6 +292,8 @@ func (*StreamOperation_Capture) isStreamOperation_Request() {}
 func (*StreamOperation_Void) isStreamOperation_Request() {}
 
 func (*StreamOperation_Hold) isStreamOperation_Request() {}
+
+func (*StreamOperation_Lookup) isStreamOperation_Request() {}
 
 type StreamResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -350,6 +366,7 @@ type StreamResult struct {
 	//	*StreamResult_Capture
 	//	*StreamResult_Void
 	//	*StreamResult_Hold
+	//	*StreamResult_Lookup
 	Outcome       isStreamResult_Outcome `protobuf_oneof:"outcome"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -489,6 +506,15 @@ func (x *StreamResult) GetHold() *HoldResponse {
 	return nil
 }
 
+func (x *StreamResult) GetLookup() *LookupResponse {
+	if x != nil {
+		if x, ok := x.Outcome.(*StreamResult_Lookup); ok {
+			return x.Lookup
+		}
+	}
+	return nil
+}
+
 type isStreamResult_Outcome interface {
 	isStreamResult_Outcome()
 }
@@ -533,6 +559,10 @@ type StreamResult_Hold struct {
 	Hold *HoldResponse `protobuf:"bytes,11,opt,name=hold,proto3,oneof"`
 }
 
+type StreamResult_Lookup struct {
+	Lookup *LookupResponse `protobuf:"bytes,12,opt,name=lookup,proto3,oneof"`
+}
+
 func (*StreamResult_Error) isStreamResult_Outcome() {}
 
 func (*StreamResult_Get) isStreamResult_Outcome() {}
@@ -552,6 +582,8 @@ func (*StreamResult_Capture) isStreamResult_Outcome() {}
 func (*StreamResult_Void) isStreamResult_Outcome() {}
 
 func (*StreamResult_Hold) isStreamResult_Outcome() {}
+
+func (*StreamResult_Lookup) isStreamResult_Outcome() {}
 
 // StreamError is the error with which the operation would have failed as a call of KV.
 type StreamError struct {
@@ -625,7 +657,7 @@ const file_wqkv_v1_stream_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x18.wqkv.v1.StreamOperationR\n" +
 	"operations\x123\n" +
-	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\"\xd3\x03\n" +
+	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\"\x85\x04\n" +
 	"\x0fStreamOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x03get\x18\x03 \x01(\v2\x13.wqkv.v1.GetRequestH\x00R\x03get\x12'\n" +
@@ -637,11 +669,12 @@ const file_wqkv_v1_stream_proto_rawDesc = "" +
 	"\acapture\x18\t \x01(\v2\x17.wqkv.v1.CaptureRequestH\x00R\acapture\x12*\n" +
 	"\x04void\x18\n" +
 	" \x01(\v2\x14.wqkv.v1.VoidRequestH\x00R\x04void\x12*\n" +
-	"\x04hold\x18\v \x01(\v2\x14.wqkv.v1.HoldRequestH\x00R\x04holdB\t\n" +
+	"\x04hold\x18\v \x01(\v2\x14.wqkv.v1.HoldRequestH\x00R\x04hold\x120\n" +
+	"\x06lookup\x18\f \x01(\v2\x16.wqkv.v1.LookupRequestH\x00R\x06lookupB\t\n" +
 	"\arequest\"]\n" +
 	"\x0eStreamResponse\x12/\n" +
 	"\aresults\x18\x01 \x03(\v2\x15.wqkv.v1.StreamResultR\aresults\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining\"\x87\x04\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\"\xba\x04\n" +
 	"\fStreamResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.wqkv.v1.StreamErrorH\x00R\x05error\x12(\n" +
@@ -654,7 +687,8 @@ const file_wqkv_v1_stream_proto_rawDesc = "" +
 	"\acapture\x18\t \x01(\v2\x18.wqkv.v1.CaptureResponseH\x00R\acapture\x12+\n" +
 	"\x04void\x18\n" +
 	" \x01(\v2\x15.wqkv.v1.VoidResponseH\x00R\x04void\x12+\n" +
-	"\x04hold\x18\v \x01(\v2\x15.wqkv.v1.HoldResponseH\x00R\x04holdB\t\n" +
+	"\x04hold\x18\v \x01(\v2\x15.wqkv.v1.HoldResponseH\x00R\x04hold\x121\n" +
+	"\x06lookup\x18\f \x01(\v2\x17.wqkv.v1.LookupResponseH\x00R\x06lookupB\t\n" +
 	"\aoutcome\"S\n" +
 	"\vStreamError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
@@ -692,15 +726,17 @@ var file_wqkv_v1_stream_proto_goTypes = []any{
 	(*CaptureRequest)(nil),      // 12: wqkv.v1.CaptureRequest
 	(*VoidRequest)(nil),         // 13: wqkv.v1.VoidRequest
 	(*HoldRequest)(nil),         // 14: wqkv.v1.HoldRequest
-	(*GetResponse)(nil),         // 15: wqkv.v1.GetResponse
-	(*PutResponse)(nil),         // 16: wqkv.v1.PutResponse
-	(*DeleteResponse)(nil),      // 17: wqkv.v1.DeleteResponse
-	(*AddResponse)(nil),         // 18: wqkv.v1.AddResponse
-	(*ResolveResponse)(nil),     // 19: wqkv.v1.ResolveResponse
-	(*TransferResponse)(nil),    // 20: wqkv.v1.TransferResponse
-	(*CaptureResponse)(nil),     // 21: wqkv.v1.CaptureResponse
-	(*VoidResponse)(nil),        // 22: wqkv.v1.VoidResponse
-	(*HoldResponse)(nil),        // 23: wqkv.v1.HoldResponse
+	(*LookupRequest)(nil),       // 15: wqkv.v1.LookupRequest
+	(*GetResponse)(nil),         // 16: wqkv.v1.GetResponse
+	(*PutResponse)(nil),         // 17: wqkv.v1.PutResponse
+	(*DeleteResponse)(nil),      // 18: wqkv.v1.DeleteResponse
+	(*AddResponse)(nil),         // 19: wqkv.v1.AddResponse
+	(*ResolveResponse)(nil),     // 20: wqkv.v1.ResolveResponse
+	(*TransferResponse)(nil),    // 21: wqkv.v1.TransferResponse
+	(*CaptureResponse)(nil),     // 22: wqkv.v1.CaptureResponse
+	(*VoidResponse)(nil),        // 23: wqkv.v1.VoidResponse
+	(*HoldResponse)(nil),        // 24: wqkv.v1.HoldResponse
+	(*LookupResponse)(nil),      // 25: wqkv.v1.LookupResponse
 }
 var file_wqkv_v1_stream_proto_depIdxs = []int32{
 	1,  // 0: wqkv.v1.StreamRequest.operations:type_name -> wqkv.v1.StreamOperation
@@ -714,24 +750,26 @@ var file_wqkv_v1_stream_proto_depIdxs = []int32{
 	12, // 8: wqkv.v1.StreamOperation.capture:type_name -> wqkv.v1.CaptureRequest
 	13, // 9: wqkv.v1.StreamOperation.void:type_name -> wqkv.v1.VoidRequest
 	14, // 10: wqkv.v1.StreamOperation.hold:type_name -> wqkv.v1.HoldRequest
-	3,  // 11: wqkv.v1.StreamResponse.results:type_name -> wqkv.v1.StreamResult
-	4,  // 12: wqkv.v1.StreamResult.error:type_name -> wqkv.v1.StreamError
-	15, // 13: wqkv.v1.StreamResult.get:type_name -> wqkv.v1.GetResponse
-	16, // 14: wqkv.v1.StreamResult.put:type_name -> wqkv.v1.PutResponse
-	17, // 15: wqkv.v1.StreamResult.delete:type_name -> wqkv.v1.DeleteResponse
-	18, // 16: wqkv.v1.StreamResult.add:type_name -> wqkv.v1.AddResponse
-	19, // 17: wqkv.v1.StreamResult.resolve:type_name -> wqkv.v1.ResolveResponse
-	20, // 18: wqkv.v1.StreamResult.transfer:type_name -> wqkv.v1.TransferResponse
-	21, // 19: wqkv.v1.StreamResult.capture:type_name -> wqkv.v1.CaptureResponse
-	22, // 20: wqkv.v1.StreamResult.void:type_name -> wqkv.v1.VoidResponse
-	23, // 21: wqkv.v1.StreamResult.hold:type_name -> wqkv.v1.HoldResponse
-	0,  // 22: wqkv.v1.KVStream.Execute:input_type -> wqkv.v1.StreamRequest
-	2,  // 23: wqkv.v1.KVStream.Execute:output_type -> wqkv.v1.StreamResponse
-	23, // [23:24] is the sub-list for method output_type
-	22, // [22:23] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	15, // 11: wqkv.v1.StreamOperation.lookup:type_name -> wqkv.v1.LookupRequest
+	3,  // 12: wqkv.v1.StreamResponse.results:type_name -> wqkv.v1.StreamResult
+	4,  // 13: wqkv.v1.StreamResult.error:type_name -> wqkv.v1.StreamError
+	16, // 14: wqkv.v1.StreamResult.get:type_name -> wqkv.v1.GetResponse
+	17, // 15: wqkv.v1.StreamResult.put:type_name -> wqkv.v1.PutResponse
+	18, // 16: wqkv.v1.StreamResult.delete:type_name -> wqkv.v1.DeleteResponse
+	19, // 17: wqkv.v1.StreamResult.add:type_name -> wqkv.v1.AddResponse
+	20, // 18: wqkv.v1.StreamResult.resolve:type_name -> wqkv.v1.ResolveResponse
+	21, // 19: wqkv.v1.StreamResult.transfer:type_name -> wqkv.v1.TransferResponse
+	22, // 20: wqkv.v1.StreamResult.capture:type_name -> wqkv.v1.CaptureResponse
+	23, // 21: wqkv.v1.StreamResult.void:type_name -> wqkv.v1.VoidResponse
+	24, // 22: wqkv.v1.StreamResult.hold:type_name -> wqkv.v1.HoldResponse
+	25, // 23: wqkv.v1.StreamResult.lookup:type_name -> wqkv.v1.LookupResponse
+	0,  // 24: wqkv.v1.KVStream.Execute:input_type -> wqkv.v1.StreamRequest
+	2,  // 25: wqkv.v1.KVStream.Execute:output_type -> wqkv.v1.StreamResponse
+	25, // [25:26] is the sub-list for method output_type
+	24, // [24:25] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_stream_proto_init() }
@@ -750,6 +788,7 @@ func file_wqkv_v1_stream_proto_init() {
 		(*StreamOperation_Capture)(nil),
 		(*StreamOperation_Void)(nil),
 		(*StreamOperation_Hold)(nil),
+		(*StreamOperation_Lookup)(nil),
 	}
 	file_wqkv_v1_stream_proto_msgTypes[3].OneofWrappers = []any{
 		(*StreamResult_Error)(nil),
@@ -762,6 +801,7 @@ func file_wqkv_v1_stream_proto_init() {
 		(*StreamResult_Capture)(nil),
 		(*StreamResult_Void)(nil),
 		(*StreamResult_Hold)(nil),
+		(*StreamResult_Lookup)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -73,6 +73,8 @@ const (
 	SetHistory Kind = 96
 	// FreezeHistory turns the tail of the shard's history into the frozen tail, whose file is built next.
 	FreezeHistory Kind = 97
+	// Lookup reads the state of the write with an identity.
+	Lookup Kind = 103
 )
 
 // kindProperties is a set of the facts that the methods of Kind report.
@@ -140,6 +142,11 @@ var kinds = [...]kindInfo{
 	SetVersion: {
 		name: "set_version", properties: isLeaderOnly | preservesSnapshot, minVersion: protocol.Version5,
 		decode: adaptDecoder(decodeSetVersion),
+	},
+
+	Lookup: {
+		name: "lookup", properties: isRead | needsValidKey, minVersion: protocol.Version5,
+		decode: adaptDecoder(decodeLookup), validate: validateLookup,
 	},
 
 	Fence: {

@@ -25,27 +25,38 @@ func (s *Shard) checkWrite(admitted request, body []byte) (checked []byte, isRea
 	if !s.IsLeader() || !command.NeedsCheck(body) {
 		return body, true
 	}
-	outcomes := s.machine.getOutcomes()
-	query := lookup.Query{Shard: s.GetShard(), Catalog: outcomes.GetCatalog(), Frozen: outcomes.GetFrozenTail(), Earlier: command.PeekCheck(body)}
-	if query.Earlier.LastTail >= query.GetLastTail() {
-		return body, true
-	}
-	var hashes [outcome.MaxCheckHashes]uint64
-	query.Hashes = outcomes.AppendCheckHashes(hashes[:0], body, admitted.keyHash)
-	check, search := s.env.Lookups.Check(&query)
+	earlier := command.PeekCheck(body)
+	check, search := s.checkArchive(body, admitted.keyHash, earlier)
 	if search != nil {
-		s.startSearch(queuedWrite{admitted, slices.Clone(body)}, search)
+		write := queuedWrite{admitted, slices.Clone(body)}
+		s.startSearch(admitted, search, func(result lookup.Result, deadline time.Duration) { s.finishSearch(write, result, deadline) })
 		return nil, false
+	}
+	if check.LastTail == earlier.LastTail {
+		return body, true
 	}
 	s.env.checkedBody = command.AppendChecked(s.env.checkedBody[:0], body, check)
 	return s.env.checkedBody, true
 }
 
-func (s *Shard) startSearch(write queuedWrite, search *lookup.Search) {
-	deadline := write.receivedAt + replica.RoundTimeout + 4*s.replica.GetLatency(quorum.Write)
-	if !s.env.Lookups.StartSearch(search, deadline, func(result lookup.Result) { s.finishSearch(write, result, deadline) }) {
+// checkArchive extends earlier, a check of the encoded write, to a current one. If that needs a read, it returns a search.
+func (s *Shard) checkArchive(body []byte, keyHash uint64, earlier command.Check) (command.Check, *lookup.Search) {
+	outcomes := s.machine.getOutcomes()
+	query := lookup.Query{Shard: s.GetShard(), Catalog: outcomes.GetCatalog(), Frozen: outcomes.GetFrozenTail(), Earlier: earlier}
+	if earlier.LastTail >= query.GetLastTail() {
+		return earlier, nil
+	}
+	var hashes [outcome.MaxCheckHashes]uint64
+	query.Hashes = outcomes.AppendCheckHashes(hashes[:0], body, keyHash)
+	return s.env.Lookups.Check(&query)
+}
+
+// startSearch refuses admitted, or calls finish once.
+func (s *Shard) startSearch(admitted request, search *lookup.Search, finish func(result lookup.Result, deadline time.Duration)) {
+	deadline := admitted.receivedAt + replica.RoundTimeout + 4*s.replica.GetLatency(quorum.Write)
+	if !s.env.Lookups.StartSearch(search, deadline, func(result lookup.Result) { finish(result, deadline) }) {
 		s.env.Refusals++
-		s.fail(write.request, command.StatusExhausted, command.RefusalOverload, "the node is overloaded: too many writes wait for reads of the archive")
+		s.fail(admitted, command.StatusExhausted, command.RefusalOverload, "the node is overloaded: too many requests wait for reads of the archive")
 	}
 }
 
@@ -63,13 +74,21 @@ func (s *Shard) finishSearch(write queuedWrite, result lookup.Result, deadline t
 	// The members delete a file once a merge has replaced it, which a new leader may not have applied yet.
 	case s.env.Now < deadline && (!s.machine.getOutcomes().GetCatalog().HasFile(file) || !s.HasCommittedInTerm()):
 		s.submitWrite(write.request, write.body)
-	case result.IsUnreadable:
+	default:
+		s.failSearch(write.request, result)
+	}
+}
+
+// failSearch answers a request whose search has left a file unread.
+func (s *Shard) failSearch(admitted request, result lookup.Result) {
+	file := result.UnreadFile
+	if result.IsUnreadable {
 		const format = "no reachable replica of shard %d can read the archive file %s, which may have this write's first outcome, so this " +
 			"attempt had no effect. Start the replicas that are down; if none has a good copy, run `wqkv recover drop-file %[2]s`"
-		s.fail(write.request, command.StatusUnavailable, command.RefusalArchiveUnreadable, fmt.Sprintf(format, s.GetShard(), file.Name))
-	default:
+		s.fail(admitted, command.StatusUnavailable, command.RefusalArchiveUnreadable, fmt.Sprintf(format, s.GetShard(), file.Name))
+	} else {
 		const format = "no replica of shard %d has read the archive file %s in time, so this attempt had no effect: check the replicas' disks"
-		s.fail(write.request, command.StatusUnavailable, command.RefusalArchiveTimeout, fmt.Sprintf(format, s.GetShard(), file.Name))
+		s.fail(admitted, command.StatusUnavailable, command.RefusalArchiveTimeout, fmt.Sprintf(format, s.GetShard(), file.Name))
 	}
 }
 

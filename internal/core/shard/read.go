@@ -21,6 +21,7 @@ type reads struct {
 	// readBatches wait for their barriers, in order.
 	readBatches, freeReadBatches []*readBatch
 	waitingReads                 []waitingRead
+	transitLookups               []transitLookup
 }
 
 type readBatch struct {
@@ -100,7 +101,22 @@ func (s *Shard) answerOrWait(read request, body []byte) {
 }
 
 func (s *Shard) answerRead(read request, body []byte) {
-	s.readStore(body, read.keyHash)
+	switch kind := command.PeekKind(body); {
+	case kind == command.Lookup && !s.isClosed():
+		s.startLookup(read, body)
+	default:
+		s.readStore(body, read.keyHash)
+		s.respondWithLeader(read)
+	}
+}
+
+func (s *Shard) respondToRead(read request, result command.Result) {
+	s.env.result = result
+	s.respondWithLeader(read)
+}
+
+// respondWithLeader adds a follower's routing hint to env.result, and answers with that.
+func (s *Shard) respondWithLeader(read request) {
 	if !s.IsLeader() {
 		s.env.result.Leader = s.GetLeader()
 	}

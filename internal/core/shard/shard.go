@@ -159,6 +159,7 @@ func (s *Shard) Flush() {
 	}
 	s.routeQueuedWrites()
 	s.replica.Flush()
+	s.advanceTransitLookups()
 	s.advanceTurns()
 	if !s.IsLeader() {
 		s.routeQueuedWrites() // the replica may just have handed over, or given up a takeover
@@ -177,6 +178,7 @@ func (s *Shard) Tick() {
 	s.expireWrites()
 	s.expireReads()
 	s.tickPayments()
+	s.advanceTransitLookups()
 	s.files.Tick()
 }
 

@@ -24,6 +24,7 @@ var keyMethods = []*keyMethod{
 	defineMethod("Hold", security.RoleWrite, buildHoldCommand, buildHoldResponse),
 	defineMethod("Capture", security.RoleWrite, buildCaptureCommand, buildCaptureResponse),
 	defineMethod("Void", security.RoleWrite, buildVoidCommand, buildVoidResponse),
+	defineMethod("Lookup", security.RoleRead, buildLookupCommand, buildLookupResponse),
 }
 
 // identifiedRequest is the request of a write, or one that names a write.

@@ -71,6 +71,7 @@ type operationState struct {
 	creditSource         quorum.ShardID // of a credit, or of the read that probes its destination
 	hasTwoCommits        bool           // the leader answers only after another shard has committed the credit
 	isOldForm            bool           // every attempt has command.SessionOldForm
+	mayWaitForFiles      bool           // a read whose duration says nothing about its node's other answers
 	attemptMask          uint8
 	sendCount            int
 

@@ -77,13 +77,13 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 	} else {
 		if answered.role == rolePrimary && op.hasTwoCommits {
 			sample.add(false, (now-answered.sentAt)/2)
-		} else if answered.role == rolePrimary && !op.isTurn {
+		} else if answered.role == rolePrimary && !op.isTurn && !op.mayWaitForFiles {
 			sample.add(op.isRead, now-answered.sentAt)
 		}
 		for earlier := range op.iterateAttempts {
 			// Its response will find no operation, so take the lower bound now. If the node
 			// has answered other reads meanwhile, this one waited for its key, as it would anywhere.
-			if op.isRead && !op.waitsForTurn && earlier.sentAt < answered.sentAt && earlier.conn.readAnsweredAt.Load() < answered.sentAt {
+			if op.isRead && !op.waitsForTurn && !op.mayWaitForFiles && earlier.sentAt < answered.sentAt && earlier.conn.readAnsweredAt.Load() < answered.sentAt {
 				earlier.conn.readLatency.add(now - earlier.sentAt)
 			}
 		}

@@ -68,7 +68,7 @@ type writeFlags struct {
 	*clientFlags
 	requestID, idempotencyKey string
 	firstSentAt               time.Time
-	// namesEarlierWrite is true if the identity is that of a hold, and so already among the command's flags.
+	// namesEarlierWrite is true if the identity is that of another write, and so already among the command's flags.
 	namesEarlierWrite bool
 }
 
@@ -87,9 +87,9 @@ func addWriteFlags(command *cobra.Command) *writeFlags {
 		"`text` of up to 255 bytes that names this one write, in place of --request-id; any later repeat returns the first outcome")
 }
 
-// addHoldIdentityFlags requires the identity of a hold.
-func addHoldIdentityFlags(command *cobra.Command) *writeFlags {
-	flags := addIdentityFlags(command, "`UUID` of the hold", "idempotency `key` of the hold")
+// addEarlierIdentityFlags requires the identity of an earlier write, which the help calls writeName.
+func addEarlierIdentityFlags(command *cobra.Command, writeName string) *writeFlags {
+	flags := addIdentityFlags(command, "`UUID` of the "+writeName, "idempotency `key` of the "+writeName)
 	command.MarkFlagsOneRequired("request-id", "idempotency-key")
 	flags.namesEarlierWrite = true
 	return flags

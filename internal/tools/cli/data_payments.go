@@ -77,7 +77,7 @@ func newCaptureCommand() *cobra.Command {
   wqkv capture account/1 --idempotency-key order-4712 --all`,
 		Args: expectArguments("FROM"),
 	}
-	flags := addHoldIdentityFlags(command)
+	flags := addEarlierIdentityFlags(command, "hold")
 	var amount int64
 	command.Flags().Var(decimalValue[int64]{&amount}, "amount", "amount to capture")
 	capturesAll := command.Flags().Bool("all", false, "capture the whole hold")
@@ -102,7 +102,7 @@ func newVoidCommand() *cobra.Command {
 		Example: `  wqkv void account/1 --idempotency-key order-4711`,
 		Args:    expectArguments("FROM"),
 	}
-	flags := addHoldIdentityFlags(command)
+	flags := addEarlierIdentityFlags(command, "hold")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		request := client.VoidRequest{From: arguments[0]}
 		identity := identityFields{&request.RequestID, &request.IdempotencyKey, &request.FirstSentAt}

@@ -61,6 +61,19 @@ var exitCodesByOutcome = map[client.Outcome]int{
 	client.OutcomePending: exitUnknown, client.OutcomeExpired: exitFailedPrecondition,
 }
 
+// printOutcomeDetails omits the zero values, and the reason of a cancellation, which repeats the outcome.
+func printOutcomeDetails(output io.Writer, reason client.Reason, version uint64, expiresAt time.Time) {
+	if reason != "" && reason != client.ReasonCanceled {
+		fmt.Fprintf(output, "reason:\t%s\n", reason)
+	}
+	if version != 0 {
+		fmt.Fprintf(output, "version:\t%d\n", version)
+	}
+	if !expiresAt.IsZero() {
+		fmt.Fprintf(output, "expires at:\t%s\n", expiresAt.UTC().Format(time.RFC3339Nano))
+	}
+}
+
 func printResolution(command *cobra.Command, result client.ResolveResult, id writeIdentity) error {
 	report := struct {
 		Outcome   client.Outcome `json:"outcome"`
@@ -76,15 +89,7 @@ func printResolution(command *cobra.Command, result client.ResolveResult, id wri
 	}
 	err := printResult(command, report, func(output io.Writer) {
 		fmt.Fprintf(output, "outcome:\t%s\n", result.Outcome)
-		if result.Outcome == client.OutcomeRejected {
-			fmt.Fprintf(output, "reason:\t%s\n", result.Reason)
-		}
-		if result.Version != 0 {
-			fmt.Fprintf(output, "version:\t%d\n", result.Version)
-		}
-		if !report.ExpiresAt.IsZero() {
-			fmt.Fprintf(output, "expires at:\t%s\n", report.ExpiresAt.Format(time.RFC3339Nano))
-		}
+		printOutcomeDetails(output, result.Reason, result.Version, result.ExpiresAt)
 	})
 	if err == nil && result.Outcome != client.OutcomeApplied {
 		return printedOutcomeError{fmt.Errorf("the write is %s", result.Outcome), exitCodesByOutcome[result.Outcome]}

@@ -1,0 +1,94 @@
+package shard
+
+// A Lookup is a read: any replica answers it after a barrier, from its store and a check of the archive.
+// The exception is a transfer in transit. Its caller is answered as soon as the destination has credited it, before
+// any entry of this shard says so. Only the leader knows of that, so only the leader may answer "pending".
+
+import (
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/lookup"
+	"bunting.example/wqkv/internal/core/payment"
+)
+
+// lookupRequest is a Lookup whose barrier has passed.
+type lookupRequest struct {
+	request
+	body []byte
+	// barrierIndex is the applied index at which it could first be answered.
+	barrierIndex uint64
+}
+
+// transitLookup waits at the leader for the destination's answer to a transfer.
+type transitLookup struct {
+	lookupRequest
+	transfer *payment.Transfer
+	// credited is the answer if the destination credits the amount.
+	credited command.LookupAnswer
+}
+
+func (s *Shard) startLookup(read request, body []byte) {
+	s.answerLookup(lookupRequest{read, slices.Clone(body), s.GetAppliedIndex()}, command.Check{})
+}
+
+// answerLookup extends earlier to a current check, and answers read or makes it wait.
+func (s *Shard) answerLookup(read lookupRequest, earlier command.Check) {
+	if !s.IsAvailable() || s.GetAppliedIndex() < read.barrierIndex { // the state was replaced during a wait
+		s.redirect(read.request, s.GetLeader())
+		return
+	}
+	var decoded command.Command
+	_ = decoded.Decode(read.body) // Submit takes only validated commands
+	resolve := decoded.GetLookup().BuildResolve(decoded.Key)
+	check, search := s.checkArchive(resolve.AppendTo(nil), read.keyHash, earlier)
+	if search != nil {
+		s.startSearch(read.request, search, func(result lookup.Result, deadline time.Duration) {
+			switch {
+			case result.UnreadFile == nil:
+				s.answerLookup(read, result.Check)
+			case !s.IsAvailable() || s.env.Now < deadline && !s.machine.getOutcomes().GetCatalog().HasFile(result.UnreadFile):
+				s.answerLookup(read, earlier)
+			default:
+				s.failSearch(read.request, result)
+			}
+		})
+		return
+	}
+	answer, pending := s.machine.getPayments().FindWriteState(&resolve, check)
+	switch {
+	case pending == nil:
+		s.respondToRead(read.request, answer.BuildResult())
+	case s.IsLeader():
+		s.transitLookups = append(s.transitLookups, transitLookup{read, pending, answer})
+	default:
+		s.redirect(read.request, s.GetLeader())
+	}
+}
+
+// advanceTransitLookups only observes the deliveries, which the leader starts and repeats in any case.
+func (s *Shard) advanceTransitLookups() {
+	if len(s.transitLookups) == 0 {
+		return
+	}
+	var ended []lookupRequest
+	s.transitLookups = slices.DeleteFunc(s.transitLookups, func(waiting transitLookup) bool {
+		id := deliveryID{waiting.transfer.Destination, waiting.transfer.Sequence}
+		tracked := s.deliveries.byID[id]
+		switch {
+		case !s.IsLeader() || s.machine.getPayments().FindTransfer(id.destination, id.sequence) != waiting.transfer:
+			ended = append(ended, waiting.lookupRequest)
+		case tracked != nil && tracked.state >= deliveryAnswered && tracked.refusal == command.ReasonNone:
+			s.respondToRead(waiting.request, waiting.credited.BuildResult())
+		case s.env.Now-waiting.receivedAt > resolveTimeout:
+			s.respondToRead(waiting.request, command.LookupAnswer{State: command.StatePending}.BuildResult())
+		default:
+			return false
+		}
+		return true
+	})
+	for _, read := range ended {
+		s.answerLookup(read, command.Check{})
+	}
+}

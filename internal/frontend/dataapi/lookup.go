@@ -1,0 +1,22 @@
+package dataapi
+
+import (
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/core/command"
+)
+
+func buildLookupCommand(request *wqkvv1.LookupRequest) (command.Command, error) {
+	named, err := buildWrite(command.Resolve, request.Key, request)
+	return named.BuildLookup(), err
+}
+
+func buildLookupResponse(result *command.Result) *wqkvv1.LookupResponse {
+	answer := result.GetLookupAnswer()
+	return &wqkvv1.LookupResponse{
+		State:     answer.State.String(),
+		Reason:    answer.FormatReason(),
+		Version:   answer.Version,
+		Balance:   answer.Balance,
+		ExpiresAt: convertExpiresAt(result),
+	}
+}
