@@ -21,8 +21,9 @@ type TransferRequest struct {
 	// RequestID is generated if it is zero and IdempotencyKey, which is scoped to From, is empty.
 	RequestID      RequestID
 	IdempotencyKey string
-	// FirstSentAt is as in [PutRequest].
+	// FirstSentAt and Metadata are as in [PutRequest]. The changes of both keys have Metadata.
 	FirstSentAt time.Time
+	Metadata    string
 }
 
 // CaptureRequest names a hold by From and by the identity of its Hold. Exactly one of Amount and CaptureAll is required.
@@ -37,6 +38,8 @@ type CaptureRequest struct {
 	// FirstSentAt goes with IdempotencyKey, and is not after the hold's first send. If it is zero and the shard has forgotten
 	// any idempotency key or was restored, a hold without a record is not canceled, and the error is [ErrFailedPrecondition].
 	FirstSentAt time.Time
+	// Metadata is up to MaxMetadataBytes of UTF-8 for the history. That of the call which closes the hold counts.
+	Metadata string
 }
 
 // VoidRequest names a hold by From and by the identity of its Hold.
@@ -44,8 +47,9 @@ type VoidRequest struct {
 	From           string
 	RequestID      RequestID
 	IdempotencyKey string
-	// FirstSentAt is as in [CaptureRequest].
+	// FirstSentAt and Metadata are as in [CaptureRequest].
 	FirstSentAt time.Time
+	Metadata    string
 }
 
 // The reasons for a rejected Transfer or Capture that concern To, and for a Void after such a Capture.
@@ -70,7 +74,7 @@ const (
 
 func (r *TransferRequest) prepareTransfer(isHold bool) preparedWrite {
 	write := preparedWrite{Command: command.Command{
-		Kind: command.Transfer, Key: []byte(r.From),
+		Kind: command.Transfer, Key: []byte(r.From), Metadata: []byte(r.Metadata),
 		Transfer: command.TransferArguments{Destination: []byte(r.To), Amount: r.Amount, MinBalance: r.MinBalance},
 	}}
 	write.setIdentity(r.RequestID, r.IdempotencyKey, r.FirstSentAt)
@@ -84,7 +88,7 @@ func (r *TransferRequest) prepareTransfer(isHold bool) preparedWrite {
 
 func (r *CaptureRequest) prepareWrite() preparedWrite {
 	write := preparedWrite{Command: command.Command{
-		Kind: command.Capture, Key: []byte(r.From),
+		Kind: command.Capture, Key: []byte(r.From), Metadata: []byte(r.Metadata),
 	}}
 	write.setIdentity(r.RequestID, r.IdempotencyKey, r.FirstSentAt)
 	write.noteError(write.SetCaptureAmount(r.Amount, r.CaptureAll))
@@ -93,7 +97,7 @@ func (r *CaptureRequest) prepareWrite() preparedWrite {
 
 func (r *VoidRequest) prepareWrite() preparedWrite {
 	write := preparedWrite{Command: command.Command{
-		Kind: command.Void, Key: []byte(r.From),
+		Kind: command.Void, Key: []byte(r.From), Metadata: []byte(r.Metadata),
 	}}
 	write.setIdentity(r.RequestID, r.IdempotencyKey, r.FirstSentAt)
 	return write

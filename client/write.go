@@ -27,6 +27,8 @@ type PutRequest struct {
 	// and never pass the time of a retry. A cluster that can forget idempotency keys refuses a new write without it,
 	// with [ErrInvalidArgument].
 	FirstSentAt time.Time
+	// Metadata is up to MaxMetadataBytes of UTF-8 for the history. It is an argument, so a repeat and a Resolve keep it.
+	Metadata string
 }
 
 // DeleteRequest removes a key.
@@ -39,8 +41,9 @@ type DeleteRequest struct {
 	// RequestID is generated if it is zero and IdempotencyKey is empty.
 	RequestID      RequestID
 	IdempotencyKey string
-	// FirstSentAt is as in [PutRequest].
+	// FirstSentAt and Metadata are as in [PutRequest].
 	FirstSentAt time.Time
+	Metadata    string
 }
 
 // AddRequest adds Delta to a value that contains a decimal int64.
@@ -59,8 +62,9 @@ type AddRequest struct {
 	// RequestID is generated if it is zero and IdempotencyKey is empty.
 	RequestID      RequestID
 	IdempotencyKey string
-	// FirstSentAt is as in [PutRequest].
+	// FirstSentAt and Metadata are as in [PutRequest].
 	FirstSentAt time.Time
+	Metadata    string
 }
 
 // Reason explains why a write was not applied.
@@ -100,7 +104,7 @@ type WriteResult struct {
 
 func (r *PutRequest) prepareWrite() preparedWrite {
 	write := preparedWrite{Command: command.Command{
-		Kind: command.Put, Key: []byte(r.Key), Value: r.Value,
+		Kind: command.Put, Key: []byte(r.Key), Metadata: []byte(r.Metadata), Value: r.Value,
 		Condition: command.Condition{ExpectedVersion: r.ExpectedVersion, Overwrite: r.Overwrite},
 	}}
 	write.setIdentity(r.RequestID, r.IdempotencyKey, r.FirstSentAt)
@@ -116,7 +120,7 @@ func (r *PutRequest) prepareWrite() preparedWrite {
 
 func (r *DeleteRequest) prepareWrite() preparedWrite {
 	write := preparedWrite{Command: command.Command{
-		Kind: command.Delete, Key: []byte(r.Key),
+		Kind: command.Delete, Key: []byte(r.Key), Metadata: []byte(r.Metadata),
 		Condition: command.Condition{ExpectedVersion: r.ExpectedVersion, Overwrite: r.Overwrite},
 	}}
 	write.setIdentity(r.RequestID, r.IdempotencyKey, r.FirstSentAt)
@@ -125,7 +129,7 @@ func (r *DeleteRequest) prepareWrite() preparedWrite {
 
 func (r *AddRequest) prepareWrite() preparedWrite {
 	write := preparedWrite{Command: command.Command{
-		Kind: command.Add, Key: []byte(r.Key),
+		Kind: command.Add, Key: []byte(r.Key), Metadata: []byte(r.Metadata),
 		Add: command.AddArguments{Delta: r.Delta, Create: r.Create},
 	}}
 	write.setIdentity(r.RequestID, r.IdempotencyKey, r.FirstSentAt)

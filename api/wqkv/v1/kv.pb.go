@@ -313,7 +313,7 @@ type PutRequest struct {
 	// With idempotency_key: the time of the first send, which every resend repeats.
 	// A cluster that can forget keys requires it: see the setting require_first_sent_at.
 	FirstSentAt *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
-	// Up to 256 bytes of text, which the history stores with the change.
+	// Up to 256 bytes of text for the history. It is an argument, so a resend and a Resolve repeat it.
 	Metadata      string `protobuf:"bytes,11,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -513,7 +513,7 @@ type DeleteRequest struct {
 	// With idempotency_key: the time of the first send, which every resend repeats.
 	// A cluster that can forget keys requires it: see the setting require_first_sent_at.
 	FirstSentAt *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
-	// Up to 256 bytes of text, which the history stores with the change.
+	// Up to 256 bytes of text for the history. It is an argument, so a resend and a Resolve repeat it.
 	Metadata      string `protobuf:"bytes,7,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -678,7 +678,7 @@ type AddRequest struct {
 	// With idempotency_key: the time of the first send, which every resend repeats.
 	// A cluster that can forget keys requires it: see the setting require_first_sent_at.
 	FirstSentAt *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
-	// Up to 256 bytes of text, which the history stores with the change.
+	// Up to 256 bytes of text for the history. It is an argument, so a resend and a Resolve repeat it.
 	Metadata      string `protobuf:"bytes,9,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1171,7 +1171,7 @@ type TransferRequest struct {
 	// With idempotency_key: the time of the first send, which every resend repeats.
 	// A cluster that can forget keys requires it: see the setting require_first_sent_at.
 	FirstSentAt *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
-	// Up to 256 bytes of text, which the history stores with the change.
+	// Up to 256 bytes of text for the history. It is an argument, so a resend and a Resolve repeat it.
 	Metadata      string `protobuf:"bytes,9,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1361,7 +1361,7 @@ type HoldRequest struct {
 	// With idempotency_key: the time of the first send, which every resend repeats.
 	// A cluster that can forget keys requires it: see the setting require_first_sent_at.
 	FirstSentAt *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
-	// Up to 256 bytes of text, which the history stores with the change.
+	// Up to 256 bytes of text for the history. It is an argument, so a resend and a Resolve repeat it.
 	Metadata      string `protobuf:"bytes,9,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1554,7 +1554,7 @@ type CaptureRequest struct {
 	FirstSentAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
 	// Captures the whole held amount.
 	CaptureAll *bool `protobuf:"varint,6,opt,name=capture_all,json=captureAll,proto3,oneof" json:"capture_all,omitempty"`
-	// Up to 256 bytes of text, which the history stores with the change.
+	// Up to 256 bytes of text for the history. That of the call which closes the hold counts.
 	Metadata      string `protobuf:"bytes,7,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1702,7 +1702,7 @@ type VoidRequest struct {
 	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// As in CaptureRequest.
 	FirstSentAt *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
-	// Up to 256 bytes of text, which the history stores with the change.
+	// Up to 256 bytes of text for the history. That of the call which closes the hold counts.
 	Metadata      string `protobuf:"bytes,5,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2006,15 +2006,16 @@ func (x *Entry) GetVersion() uint64 {
 type Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// The key's version after the change.
+	// It rises from each change of a key to the next. It is also the key's version afterward, unless the change
+	// is a step of a payment with a delta of 0.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// What caused the change; docs/history.md lists the kinds.
 	Kind string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	// The balance minus the previous one. A missing key, or a value that is no balance, counts as 0.
-	Delta *int64 `protobuf:"varint,4,opt,name=delta,proto3,oneof" json:"delta,omitempty"`
-	// The balance after the change. Absent if the value is not one.
+	Delta int64 `protobuf:"varint,4,opt,name=delta,proto3" json:"delta,omitempty"`
+	// The balance after the change. Absent if the value is not one, or the key is deleted.
 	Balance *int64 `protobuf:"varint,5,opt,name=balance,proto3,oneof" json:"balance,omitempty"`
-	// The value after the change, if it is not a balance.
+	// The value after the change, if the key exists and holds no balance.
 	Value []byte `protobuf:"bytes,6,opt,name=value,proto3,oneof" json:"value,omitempty"`
 	// The other key of a payment.
 	Counterparty string `protobuf:"bytes,7,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
@@ -2080,8 +2081,8 @@ func (x *Change) GetKind() string {
 }
 
 func (x *Change) GetDelta() int64 {
-	if x != nil && x.Delta != nil {
-		return *x.Delta
+	if x != nil {
+		return x.Delta
 	}
 	return 0
 }
@@ -2752,22 +2753,21 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xf5\x02\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xe6\x02\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04kind\x18\x03 \x01(\tR\x04kind\x12\x19\n" +
-	"\x05delta\x18\x04 \x01(\x03H\x00R\x05delta\x88\x01\x01\x12\x1d\n" +
-	"\abalance\x18\x05 \x01(\x03H\x01R\abalance\x88\x01\x01\x12\x19\n" +
-	"\x05value\x18\x06 \x01(\fH\x02R\x05value\x88\x01\x01\x12\"\n" +
+	"\x04kind\x18\x03 \x01(\tR\x04kind\x12\x14\n" +
+	"\x05delta\x18\x04 \x01(\x03R\x05delta\x12\x1d\n" +
+	"\abalance\x18\x05 \x01(\x03H\x00R\abalance\x88\x01\x01\x12\x19\n" +
+	"\x05value\x18\x06 \x01(\fH\x01R\x05value\x88\x01\x01\x12\"\n" +
 	"\fcounterparty\x18\a \x01(\tR\fcounterparty\x12'\n" +
 	"\x0fidempotency_key\x18\b \x01(\tR\x0eidempotencyKey\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\t \x01(\tR\trequestId\x12\x1a\n" +
 	"\bmetadata\x18\n" +
 	" \x01(\tR\bmetadata\x12.\n" +
-	"\x04time\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x04timeB\b\n" +
-	"\x06_deltaB\n" +
+	"\x04time\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x04timeB\n" +
 	"\n" +
 	"\b_balanceB\b\n" +
 	"\x06_value\"\xc6\x01\n" +

@@ -73,6 +73,8 @@ const (
 	SetHistory Kind = 96
 	// FreezeHistory turns the tail of the shard's history into the frozen tail, whose file is built next.
 	FreezeHistory Kind = 97
+	// ListChanges reads one page of the history of Key.
+	ListChanges Kind = 102
 	// Lookup reads the state of the write with an identity.
 	Lookup Kind = 103
 )
@@ -144,6 +146,10 @@ var kinds = [...]kindInfo{
 		decode: adaptDecoder(decodeSetVersion),
 	},
 
+	ListChanges: {
+		name: "list_changes", properties: isRead | needsValidKey, minVersion: protocol.Version5,
+		decode: adaptDecoder(decodeListChanges), validate: validateListChanges,
+	},
 	Lookup: {
 		name: "lookup", properties: isRead | needsValidKey, minVersion: protocol.Version5,
 		decode: adaptDecoder(decodeLookup), validate: validateLookup,

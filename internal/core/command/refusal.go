@@ -47,7 +47,7 @@ const (
 const RefusalReadOnly Refusal = 75
 
 const (
-	// RefusalArchiveUnreadable means that no reachable replica can read a file that may have the write's first outcome.
+	// RefusalArchiveUnreadable means that no reachable replica can read a file that the request needs.
 	RefusalArchiveUnreadable Refusal = 68
 	// RefusalArchiveTimeout means that no replica has read such a file in time.
 	RefusalArchiveTimeout Refusal = 69
@@ -55,6 +55,14 @@ const (
 
 // RefusalStaleCheck answers an entry whose Check omits a file. The leader checks the write again.
 const RefusalStaleCheck Refusal = 78
+
+// These two accompany StatusExpired, in a read of history.
+const (
+	// RefusalHistoryOff means that the setting history_retention is off.
+	RefusalHistoryOff Refusal = 102
+	// RefusalCursorExpired means that a cursor cannot continue without a gap.
+	RefusalCursorExpired Refusal = 103
+)
 
 var refusalNames = []string{
 	"none", "queue_full", "overload", "disk_behind", "replica_behind", "resource_limit", "no_quorum", "leader_changed",
@@ -64,6 +72,8 @@ var refusalNames = []string{
 	RefusalArchiveUnreadable: "archive_unreadable",
 	RefusalArchiveTimeout:    "archive_timeout",
 	RefusalStaleCheck:        "stale_check",
+	RefusalHistoryOff:        "history_off",
+	RefusalCursorExpired:     "cursor_expired",
 }
 
 func (r Refusal) String() string { return formatEnum(refusalNames, "refusal", uint8(r)) }

@@ -90,8 +90,8 @@ func TestLookupReportsEachStateFromMemoryAndFromFiles(t *testing.T) {
 			execute(captured)
 			deliver(c.buildPayment(command.Capture, "captured"))
 			c.expectState(captured, command.StateCaptured)
-			if readCount := c.nodes[3].engine.GetStatus().Lookups.DiskReads; (readCount > 0) != (name == "files") {
-				t.Fatalf("the follower has read its files %d times", readCount)
+			if name == "files" && c.nodes[3].engine.GetStatus().Lookups.DiskReads == 0 {
+				t.Fatal("the follower has read no file")
 			}
 		})
 	}

@@ -39,7 +39,7 @@ type Request struct {
 
 func (r *Request) getWeight() int {
 	switch kind := command.PeekKind(r.Body); {
-	case kind == command.Scan:
+	case kind == command.Scan || kind == command.ListChanges:
 		return scanWeight
 	case kind.IsRead():
 		return 1

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/filesync"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
 	"bunting.example/wqkv/internal/core/shard"
@@ -22,6 +23,8 @@ func (h *replicaHost) Send(to quorum.NodeID, message *replica.Message) {
 func (h *replicaHost) Respond(ticket Ticket, result *command.Result) {
 	(*Engine)(h).respond(ticket, result)
 }
+
+func (h *replicaHost) StartArchiveJob(job *filesync.Job) { h.host.StartArchiveJob(job) }
 
 func (h *replicaHost) GetName(node quorum.NodeID) string {
 	if h.clusterMap != nil && h.clusterMap.FindNode(node) != nil {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/filesync"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/shard"
 )
@@ -25,6 +26,8 @@ func (n *node) FindClockBounds(uint64) (bounds shard.ClockBounds, found bool) { 
 func (n *node) IsForRestore() bool { return false }
 
 func (n *node) DescribeResourceLimit() string { return "" }
+
+func (n *node) StartArchiveJob(*filesync.Job) {}
 
 func (n *node) SendClockMessage(quorum.NodeID, shard.ClockMessage) { panic("unexpected clock message") }
 

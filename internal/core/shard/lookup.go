@@ -13,34 +13,20 @@ import (
 	"bunting.example/wqkv/internal/core/payment"
 )
 
-// lookupRequest is a Lookup whose barrier has passed.
-type lookupRequest struct {
-	request
-	body []byte
-	// barrierIndex is the applied index at which it could first be answered.
-	barrierIndex uint64
-}
-
 // transitLookup waits at the leader for the destination's answer to a transfer.
 type transitLookup struct {
-	lookupRequest
+	passedRead
 	transfer *payment.Transfer
 	// credited is the answer if the destination credits the amount.
 	credited command.LookupAnswer
 }
 
-func (s *Shard) startLookup(read request, body []byte) {
-	s.answerLookup(lookupRequest{read, slices.Clone(body), s.GetAppliedIndex()}, command.Check{})
-}
-
 // answerLookup extends earlier to a current check, and answers read or makes it wait.
-func (s *Shard) answerLookup(read lookupRequest, earlier command.Check) {
-	if !s.IsAvailable() || s.GetAppliedIndex() < read.barrierIndex { // the state was replaced during a wait
-		s.redirect(read.request, s.GetLeader())
+func (s *Shard) answerLookup(read passedRead, earlier command.Check) {
+	if s.refuseReplacedState(read) {
 		return
 	}
-	var decoded command.Command
-	_ = decoded.Decode(read.body) // Submit takes only validated commands
+	decoded := decodeRead(read.body)
 	resolve := decoded.GetLookup().BuildResolve(decoded.Key)
 	check, search := s.checkArchive(resolve.AppendTo(nil), read.keyHash, earlier)
 	if search != nil {
@@ -72,13 +58,13 @@ func (s *Shard) advanceTransitLookups() {
 	if len(s.transitLookups) == 0 {
 		return
 	}
-	var ended []lookupRequest
+	var ended []passedRead
 	s.transitLookups = slices.DeleteFunc(s.transitLookups, func(waiting transitLookup) bool {
 		id := deliveryID{waiting.transfer.Destination, waiting.transfer.Sequence}
 		tracked := s.deliveries.byID[id]
 		switch {
 		case !s.IsLeader() || s.machine.getPayments().FindTransfer(id.destination, id.sequence) != waiting.transfer:
-			ended = append(ended, waiting.lookupRequest)
+			ended = append(ended, waiting.passedRead)
 		case tracked != nil && tracked.state >= deliveryAnswered && tracked.refusal == command.ReasonNone:
 			s.respondToRead(waiting.request, waiting.credited.BuildResult())
 		case s.env.Now-waiting.receivedAt > resolveTimeout:

@@ -38,6 +38,28 @@ type waitingRead struct {
 	index uint64
 }
 
+// passedRead needs no further entry, and waits for files or for another shard.
+type passedRead struct {
+	request
+	body []byte
+	// minIndex is the applied index at which it could first be answered.
+	minIndex uint64
+}
+
+// refuseReplacedState redirects read if the shard has lost its state during the wait, and reports whether it has.
+func (s *Shard) refuseReplacedState(read passedRead) bool {
+	isReplaced := !s.IsAvailable() || s.GetAppliedIndex() < read.minIndex
+	if isReplaced {
+		s.redirect(read.request, s.GetLeader())
+	}
+	return isReplaced
+}
+
+func decodeRead(body []byte) (read command.Command) {
+	_ = read.Decode(body) // Submit takes only validated commands
+	return read
+}
+
 func (s *Shard) submitRead(admitted request, body []byte) {
 	barrier := s.replica.RequestBarrier()
 	if count := len(s.readBatches); count == 0 || s.readBatches[count-1].barrier != barrier {
@@ -88,9 +110,12 @@ func (s *Shard) answerOrWait(read request, body []byte) {
 		return
 	}
 	var index uint64
-	if command.PeekKind(body) == command.Scan {
+	switch command.PeekKind(body) {
+	case command.Scan:
 		index = s.findLastWriteInScan(body)
-	} else {
+	case command.ListChanges:
+		index = s.findLastEntryForChanges(read.keyHash, body)
+	default:
 		index = s.findLastWrite(read.keyHash)
 	}
 	if index > s.GetAppliedIndex() {
@@ -103,7 +128,9 @@ func (s *Shard) answerOrWait(read request, body []byte) {
 func (s *Shard) answerRead(read request, body []byte) {
 	switch kind := command.PeekKind(body); {
 	case kind == command.Lookup && !s.isClosed():
-		s.startLookup(read, body)
+		s.answerLookup(passedRead{read, slices.Clone(body), s.GetAppliedIndex()}, command.Check{})
+	case kind == command.ListChanges && !s.isClosed():
+		s.queuePage(passedRead{read, slices.Clone(body), s.GetAppliedIndex()})
 	default:
 		s.readStore(body, read.keyHash)
 		s.respondWithLeader(read)

@@ -13,6 +13,7 @@ import (
 
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/filesync"
+	"bunting.example/wqkv/internal/core/historyfile"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/lookup"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -39,6 +40,8 @@ type Host interface {
 	IsForRestore() bool
 	// StartStateCopy streams source.OpenView() to a peer, after header. It returns false if the node has no capacity for it.
 	StartStateCopy(source *Shard, to quorum.NodeID, header *replica.Message) bool
+	// StartArchiveJob is that of engine.Host.
+	StartArchiveJob(job *filesync.Job)
 	// ReleaseCheckpoint deletes a checkpoint once the open batch is flushed.
 	ReleaseCheckpoint(id uint64)
 }
@@ -49,6 +52,8 @@ type Env struct {
 	Host    Host
 	Files   filesync.Node
 	Lookups lookup.Node
+	// HistoryIndexes serves every reader of the node's history files.
+	HistoryIndexes historyfile.IndexCache
 	// MaxTailBytes is that of engine.Options.
 	MaxTailBytes int64
 	// DataShardCount is 0 until the node has a map. Secret is for the shards that have none when this process leads them.
@@ -70,6 +75,7 @@ type Env struct {
 	IsJumpBackPending bool
 
 	expiry expiryBudget
+	pages  pageQueue
 	// destinations is indexed by shard.
 	destinations []destinationState
 	// result and credit live here because they would otherwise escape to the heap.

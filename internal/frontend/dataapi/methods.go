@@ -35,10 +35,10 @@ type identifiedRequest interface {
 }
 
 func buildWrite(kind command.Kind, key string, request identifiedRequest) (write command.Command, err error) {
-	if described, ok := request.(interface{ GetMetadata() string }); ok && described.GetMetadata() != "" {
-		return write, errors.New("metadata is not implemented")
-	}
 	write.Kind, write.Key = kind, []byte(key)
+	if annotated, ok := request.(interface{ GetMetadata() string }); ok && annotated.GetMetadata() != "" {
+		write.Metadata = []byte(annotated.GetMetadata())
+	}
 	err = write.ParseIdentity(request.GetRequestId(), request.GetIdempotencyKey())
 	if err == nil && request.GetFirstSentAt() != nil {
 		write.SetFirstSend(request.GetFirstSentAt().AsTime())

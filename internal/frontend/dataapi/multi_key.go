@@ -21,7 +21,7 @@ const (
 	maxBatchValueBytes = 64 << 20
 )
 
-// multiKeyMethod is a read of many keys. Each call has a goroutine, and a responseCharge until its response is written.
+// multiKeyMethod is a read of many keys or changes. Each call has a goroutine, and a responseCharge until its response is written.
 type multiKeyMethod struct {
 	name              string
 	buildHandler      func(*Service, connect.HandlerOption) http.Handler
@@ -31,6 +31,7 @@ type multiKeyMethod struct {
 var multiKeyMethods = []multiKeyMethod{
 	defineMultiKeyMethod("BatchGet", (*Service).serveBatchGet),
 	defineMultiKeyMethod("Scan", (*Service).serveScan),
+	defineMultiKeyMethod("ListChanges", (*Service).serveListChanges),
 }
 
 func defineMultiKeyMethod[Request, Response any, RequestPointer messagePointer[Request], ResponsePointer messagePointer[Response]](

@@ -76,8 +76,6 @@ func (s *Service) AddRoutes(route port.RouteFunc) {
 	}
 	route(security.RoleRead, s.buildStreamHandler(options), wqkvv1connect.KVStreamExecuteProcedure)
 	_, unimplemented := wqkvv1connect.NewKVHandler(wqkvv1connect.UnimplementedKVHandler{}, options)
-	route(security.RoleRead, unimplemented, wqkvv1connect.KVListChangesProcedure)
-
 	route(security.RoleRead, unimplemented, wqkvv1connect.KVWatchProcedure)
 }
 

@@ -77,7 +77,8 @@ type operationState struct {
 
 	refusalCount   int
 	refusedBy      *Session      // source of the latest refusal
-	redirectTarget *Session      // for a read: the replica that is ahead
+	redirectTarget *Session      // for a read: the replica that is ahead, or that may have its files
+	unreadableAt   []*Session    // for a read: the replicas that lack a file which it needs
 	retryAt        time.Duration // end of the backoff
 	slowestRefusal time.Duration // longest time that a node took to refuse
 	finalStatus    command.Status

@@ -1,6 +1,11 @@
 package core
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+)
 
 const (
 	// Each read earns one token, so over time at most one read in hedgeCost is
@@ -113,4 +118,19 @@ func (op *operation) takeRedirect(now time.Duration) *Connection {
 // getPollTime returns when to look again at an operation that cannot send now.
 func (op *operation) getPollTime(now time.Duration) time.Duration {
 	return now + min((now-op.startedAt)/32, maxPollInterval)
+}
+
+// noteUnreadableFile directs a read to a member that may have a good copy, or ends it if none remains.
+func (op *operation) noteUnreadableFile(source *Session) {
+	if !slices.Contains(op.unreadableAt, source) {
+		op.unreadableAt = append(op.unreadableAt, source)
+	}
+	for _, member := range op.route.candidates[:op.route.memberCount] {
+		if !slices.Contains(op.unreadableAt, member) && !member.hasFailed() {
+			op.redirectTarget = member
+			return
+		}
+	}
+	op.finalStatus = command.StatusUnavailable
+	op.hasFinalStatus = true
 }

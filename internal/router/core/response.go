@@ -135,6 +135,10 @@ func (p *partition) recordFailure(op *operation, answered *attempt, result *comm
 		}
 	case command.StatusUnknown:
 	case command.StatusUnavailable:
+		if op.mayWaitForFiles && result.Refusal == command.RefusalArchiveUnreadable {
+			op.noteUnreadableFile(source)
+			break
+		}
 		// A restore, read_only, a stopped destination or an unreadable file outlasts a call. Retries would only hold a permit, and risk
 		// being in flight at the deadline, which makes a write unknown. One covers a return that the leader has yet to notice.
 		isLasting := (result.Refusal == command.RefusalDestinationUnavailable || result.Refusal == command.RefusalArchiveUnreadable) && !op.isUncertain

@@ -57,8 +57,8 @@ func completeDebitCommand(
 		}
 		request.From = arguments[0]
 		request.To = arguments[1]
-		identity := identityFields{&request.RequestID, &request.IdempotencyKey, &request.FirstSentAt}
-		return runWrite(command, flags, request, identity, send, func(result client.WriteResult, report *jsonWriteResult) {
+		fields := commonFields{&request.RequestID, &request.IdempotencyKey, &request.FirstSentAt, &request.Metadata}
+		return runWrite(command, flags, request, fields, send, func(result client.WriteResult, report *jsonWriteResult) {
 			if hasBalance(result) {
 				report.FromBalance = &result.Balance
 			}
@@ -88,8 +88,8 @@ func newCaptureCommand() *cobra.Command {
 		if command.Flags().Changed("amount") {
 			request.Amount = &amount
 		}
-		identity := identityFields{&request.RequestID, &request.IdempotencyKey, &request.FirstSentAt}
-		return runWrite(command, flags, &request, identity, (*client.Client).Capture, addNoDetails)
+		fields := commonFields{&request.RequestID, &request.IdempotencyKey, &request.FirstSentAt, &request.Metadata}
+		return runWrite(command, flags, &request, fields, (*client.Client).Capture, addNoDetails)
 	}
 	return command
 }
@@ -105,8 +105,8 @@ func newVoidCommand() *cobra.Command {
 	flags := addEarlierIdentityFlags(command, "hold")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		request := client.VoidRequest{From: arguments[0]}
-		identity := identityFields{&request.RequestID, &request.IdempotencyKey, &request.FirstSentAt}
-		return runWrite(command, flags, &request, identity, (*client.Client).Void, addNoDetails)
+		fields := commonFields{&request.RequestID, &request.IdempotencyKey, &request.FirstSentAt, &request.Metadata}
+		return runWrite(command, flags, &request, fields, (*client.Client).Void, addNoDetails)
 	}
 	return command
 }

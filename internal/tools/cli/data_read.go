@@ -1,9 +1,6 @@
 package cli
 
 import (
-	"bufio"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 
@@ -97,75 +94,33 @@ func newScanCommand() *cobra.Command {
 			return err
 		}
 		defer store.Close()
-		printer := scanPrinter{output: bufio.NewWriter(command.OutOrStdout()), isJSON: isJSONOutput(command)}
-		for {
-			request.Limit = client.MaxScanLimit
-			if *limit > 0 {
-				request.Limit = min(request.Limit, int(*limit)-printer.entryCount)
-			}
-			page, err := store.Scan(command.Context(), request)
-			if err != nil {
-				return printer.printFailure(err, request.Cursor)
-			}
-			isLast := page.Cursor == "" || *limit > 0 && printer.entryCount+len(page.Entries) >= int(*limit)
-			if err := printer.printPage(page, isLast); err != nil {
-				return err
-			}
-			if isLast {
-				if page.Cursor != "" && !printer.isJSON {
-					command.PrintErrf("Stopped at --limit %d. Continue with --cursor=%s\n", *limit, page.Cursor)
-				}
-				return nil
-			}
-			request.Cursor = page.Cursor
-		}
+		return printScan(command, store, request, int(*limit))
 	}
 	return command
 }
 
-// scanPrinter streams pages, so that a scan of any size needs the memory of one page.
-type scanPrinter struct {
-	output     *bufio.Writer
-	isJSON     bool
-	isStarted  bool
-	entryCount int
-}
-
-func (p *scanPrinter) printPage(page client.ScanPage, isLast bool) error {
-	if p.isJSON && !p.isStarted {
-		p.isStarted = true
-		fmt.Fprint(p.output, `{"entries":[`)
-	}
-	for _, entry := range page.Entries {
-		if p.entryCount++; !p.isJSON {
-			fmt.Fprintf(p.output, "%s\t%s\t%d\n", escapeText(entry.Key), escapeText(string(entry.Value)), entry.Version)
-			continue
-		}
-		if p.entryCount > 1 {
-			fmt.Fprint(p.output, ",")
-		}
-		encoded, err := json.Marshal(buildJSONEntry(entry))
+func printScan(command *cobra.Command, store *client.Client, request client.ScanRequest, limit int) error {
+	printer := newPagePrinter(command, "entries")
+	for {
+		request.Limit = printer.selectPageLimit(limit, client.MaxScanLimit)
+		page, err := store.Scan(command.Context(), request)
 		if err != nil {
+			return printer.printFailure(err, request.Cursor)
+		}
+		for _, entry := range page.Entries {
+			err := printer.printElement(buildJSONEntry(entry), func() {
+				fmt.Fprintf(printer.output, "%s\t%s\t%d\n", escapeText(entry.Key), escapeText(string(entry.Value)), entry.Version)
+			})
+			if err != nil {
+				return err
+			}
+		}
+		if err := printer.endPage(); err != nil {
 			return err
 		}
-		fmt.Fprintf(p.output, "%s", encoded)
+		request.Cursor = page.Cursor
+		if printer.isLastPage(page.Cursor, limit) {
+			return printer.printEnd(page.Cursor, "")
+		}
 	}
-	if p.isJSON && isLast {
-		fmt.Fprintf(p.output, "],\"cursor\":%q}\n", page.Cursor) // a cursor is ASCII
-	}
-	return p.output.Flush()
-}
-
-// printFailure ends a started JSON object with the cursor of the page that failed and the fields of failure.
-func (p *scanPrinter) printFailure(failure error, cursor string) error {
-	if !p.isStarted {
-		return failure
-	}
-	report, exitCode := buildJSONError(failure)
-	encoded, err := json.Marshal(report)
-	if err != nil {
-		return err
-	}
-	fmt.Fprintf(p.output, "],\"cursor\":%q,%s\n", cursor, encoded[len("{"):])
-	return printedOutcomeError{errors.Join(failure, p.output.Flush()), exitCode}
 }

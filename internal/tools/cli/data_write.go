@@ -27,22 +27,27 @@ type jsonWriteResult struct {
 }
 
 func newWriteCommands() []*cobra.Command {
-	return []*cobra.Command{
+	commands := []*cobra.Command{
 		newPutCommand(), newAddCommand(), newDeleteCommand(), newTransferCommand(), newHoldCommand(), newCaptureCommand(), newVoidCommand(),
 	}
+	for _, command := range commands {
+		command.Flags().String("metadata", "", "`text` of up to 256 bytes, which the history shows with the change")
+	}
+	return commands
 }
 
-// identityFields point into a request.
-type identityFields struct {
+// commonFields point to the fields that every write request has.
+type commonFields struct {
 	requestID      *client.RequestID
 	idempotencyKey *string
 	firstSentAt    *time.Time
+	metadata       *string
 }
 
-// runWrite completes request with the identity from the flags, and resolves or sends it.
+// runWrite completes request with the identity and the metadata from the flags, and resolves or sends it.
 // It prints the result, in which addDetails sets the fields of one kind of write.
 func runWrite[Request client.Write](
-	command *cobra.Command, f *writeFlags, request *Request, fields identityFields,
+	command *cobra.Command, f *writeFlags, request *Request, fields commonFields,
 	send func(*client.Client, context.Context, Request) (client.WriteResult, error),
 	addDetails func(client.WriteResult, *jsonWriteResult),
 ) error {
@@ -53,6 +58,7 @@ func runWrite[Request client.Write](
 	*fields.requestID = id.RequestID
 	*fields.idempotencyKey = id.IdempotencyKey
 	*fields.firstSentAt = f.firstSentAt
+	*fields.metadata = command.Flag("metadata").Value.String()
 	if isResolving(command) {
 		return resolveWrite(command, f.clientFlags, *request, id)
 	}
@@ -145,8 +151,8 @@ func newPutCommand() *cobra.Command {
 		if len(request.Value) > client.MaxValueBytes {
 			return newUsageError("the value exceeds the limit of %d bytes", client.MaxValueBytes)
 		}
-		identity := identityFields{&request.RequestID, &request.IdempotencyKey, &request.FirstSentAt}
-		return runWrite(command, flags, &request, identity, (*client.Client).Put, func(result client.WriteResult, report *jsonWriteResult) {
+		fields := commonFields{&request.RequestID, &request.IdempotencyKey, &request.FirstSentAt, &request.Metadata}
+		return runWrite(command, flags, &request, fields, (*client.Client).Put, func(result client.WriteResult, report *jsonWriteResult) {
 			if !result.Applied && result.Version != 0 {
 				report.JSONValue = bulk.BuildJSONValue(result.Value)
 			}
@@ -170,8 +176,8 @@ func newDeleteCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("expected-version", "overwrite")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		request.Key = arguments[0]
-		identity := identityFields{&request.RequestID, &request.IdempotencyKey, &request.FirstSentAt}
-		return runWrite(command, flags, &request, identity, (*client.Client).Delete, addNoDetails)
+		fields := commonFields{&request.RequestID, &request.IdempotencyKey, &request.FirstSentAt, &request.Metadata}
+		return runWrite(command, flags, &request, fields, (*client.Client).Delete, addNoDetails)
 	}
 	return command
 }
@@ -202,8 +208,8 @@ func newAddCommand() *cobra.Command {
 			request.MaxBalance = &maxBalance
 		}
 		request.Key = arguments[0]
-		identity := identityFields{&request.RequestID, &request.IdempotencyKey, &request.FirstSentAt}
-		return runWrite(command, flags, &request, identity, (*client.Client).Add, func(result client.WriteResult, report *jsonWriteResult) {
+		fields := commonFields{&request.RequestID, &request.IdempotencyKey, &request.FirstSentAt, &request.Metadata}
+		return runWrite(command, flags, &request, fields, (*client.Client).Add, func(result client.WriteResult, report *jsonWriteResult) {
 			if hasBalance(result) {
 				report.Balance = &result.Balance
 			}

@@ -1,0 +1,61 @@
+package command
+
+import (
+	"encoding/binary"
+
+	"bunting.example/wqkv/internal/base/codec"
+)
+
+// Change is a record of history as a client receives it. Unlike the stored record, it names its kind,
+// so that a client needs no upgrade for a new one. kv.proto describes the fields.
+type Change struct {
+	Key     []byte
+	Version uint64
+	Kind    string
+	Delta   int64
+	// Balance is 0 unless HasBalance is set.
+	HasBalance bool
+	Balance    int64
+	// Value is nil if the key has a balance, or is missing.
+	Value        []byte
+	Counterparty []byte
+	TimeMs       int64
+	Origin
+}
+
+// AppendTo appends the encoding of c, which needs no length.
+func (c *Change) AppendTo(dst []byte) []byte {
+	dst = binary.AppendUvarint(codec.AppendBytes(dst, c.Key), c.Version)
+	dst = binary.AppendVarint(codec.AppendBytes(dst, c.Kind), c.Delta)
+	dst = binary.AppendVarint(codec.AppendBool(dst, c.HasBalance), c.Balance)
+	dst = codec.AppendBytes(codec.AppendBool(dst, c.Value != nil), c.Value)
+	dst = binary.AppendVarint(codec.AppendBytes(dst, c.Counterparty), c.TimeMs)
+	return c.Origin.AppendTo(dst)
+}
+
+// ReadChange reads what Change.AppendTo wrote. The slices of the result alias the data of reader.
+func ReadChange(reader *codec.Reader) Change {
+	change := Change{
+		Key:        reader.Bytes(),
+		Version:    reader.Uvarint(),
+		Kind:       string(reader.Bytes()),
+		Delta:      reader.Varint(),
+		HasBalance: reader.Bool(),
+		Balance:    reader.Varint(),
+	}
+	hasValue := reader.Bool()
+	change.Value = reader.Bytes()
+	if !hasValue {
+		change.Value = nil
+	}
+	change.Counterparty = reader.Bytes()
+	change.TimeMs = reader.Varint()
+	change.Origin = ReadOrigin(reader)
+	return change
+}
+
+// BuildHistoryOffRefusal returns the answer to a read of history while the shard records none.
+func BuildHistoryOffRefusal() Result {
+	const message = "history_retention is off, so no change is recorded: turn it on with `wqkv settings set history_retention=720h`"
+	return Result{Status: StatusExpired, Refusal: RefusalHistoryOff, Message: message}
+}

@@ -1,0 +1,121 @@
+package shard
+
+// A ListChanges is a read. Once its barrier has passed and its key has no unapplied entry, the shard's history has every
+// acknowledged change of that key: a transfer is acknowledged only after its credit has committed here. A job then
+// reads the page from a snapshot. A replica that cannot read a file refuses, and the router asks the other members.
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/filesync"
+	"bunting.example/wqkv/internal/core/statement"
+)
+
+const (
+	// MaxPageJobs bounds the pages that a node reads at once, and so their memory and their share of the disk.
+	MaxPageJobs = 16
+	// MaxQueuedPages bounds the requests that wait for one of those jobs.
+	MaxQueuedPages = 1024
+	// pageQueueTimeout sends the callers of a stalled disk to another replica.
+	pageQueueTimeout = 250 * time.Millisecond
+)
+
+// pageQueue has the ListChanges of all shards of a node.
+type pageQueue struct {
+	// waiting is in the order of queuedAt.
+	waiting  []queuedPage
+	jobCount int
+}
+
+type queuedPage struct {
+	passedRead
+	shard    *Shard
+	queuedAt time.Duration
+}
+
+// findLastEntryForChanges is findLastWrite for an encoded ListChanges. Before a refusal it waits for the entries
+// without a key too, which can turn history on or add the cursor's record.
+func (s *Shard) findLastEntryForChanges(keyHash uint64, body []byte) uint64 {
+	request := decodeRead(body)
+	records := s.machine.getStore().GetHistory()
+	if !records.IsEnabled() || request.GetListChanges().Cursor.AnchorPosition > records.GetEnd().Position {
+		return s.replica.GetLog().GetLastIndex()
+	}
+	return s.findLastWrite(keyHash)
+}
+
+func (s *Shard) queuePage(read passedRead) {
+	queue := &s.env.pages
+	s.env.startPageJobs()
+	if len(queue.waiting) >= MaxQueuedPages {
+		s.env.Refusals++
+		s.fail(read.request, command.StatusExhausted, command.RefusalOverload, "the node is overloaded: too many calls of ListChanges wait for its disk")
+		return
+	}
+	queue.waiting = append(queue.waiting, queuedPage{read, s, s.env.Now})
+	s.env.startPageJobs()
+}
+
+// startPageJobs also refuses the requests that have waited for too long.
+func (e *Env) startPageJobs() {
+	queue := &e.pages
+	for len(queue.waiting) > 0 {
+		first := queue.waiting[0]
+		if queue.jobCount >= MaxPageJobs && e.Now-first.queuedAt <= pageQueueTimeout {
+			return
+		}
+		queue.waiting = slices.Delete(queue.waiting, 0, 1)
+		if queue.jobCount < MaxPageJobs {
+			first.shard.startPageJob(first.passedRead)
+		} else {
+			const message = "the replica has not read the history in time: check its disk"
+			first.shard.fail(first.request, command.StatusUnavailable, command.RefusalArchiveTimeout, message)
+		}
+	}
+}
+
+func (s *Shard) startPageJob(read passedRead) {
+	if s.refuseReplacedState(read) {
+		return
+	}
+	id := s.GetShard()
+	request := decodeRead(read.body)
+	source := statement.Source{Snapshot: s.machine.getStore().GetHistory().OpenSnapshot(), Indexes: &s.env.HistoryIndexes}
+	var outcome statement.Outcome
+	s.env.pages.jobCount++
+	s.env.Host.StartArchiveJob(&filesync.Job{
+		Kind:  filesync.JobRead,
+		Shard: id,
+		Run: func(disk archive.Disk) {
+			source.GetData = func(name archive.Name) io.ReaderAt { return disk.GetData(archive.Key{Shard: id, Name: name}) }
+			outcome = statement.ReadPage(&source, request.Key, request.GetListChanges())
+		},
+		Finish: func() {
+			s.env.pages.jobCount--
+			s.finishPage(read, outcome)
+			s.env.startPageJobs()
+		},
+	})
+}
+
+func (s *Shard) finishPage(read passedRead, outcome statement.Outcome) {
+	if outcome.IsDamaged {
+		s.files.NoteDamage(outcome.UnreadFile.Name)
+	}
+	switch {
+	case outcome.HasResult:
+		s.respondToRead(read.request, outcome.Result)
+	// A merge or an expiry has deleted the file under the job.
+	case !s.IsAvailable() || !s.machine.getStore().GetHistory().GetCatalog().HasFile(outcome.UnreadFile):
+		s.queuePage(read)
+	default:
+		const format = "no reachable replica of shard %d can read the history file %s, which may have changes of this key. Start the replicas " +
+			"that are down; if none has a good copy, `wqkv recover drop-file %[2]s` gives up the shard's history through that file"
+		s.fail(read.request, command.StatusUnavailable, command.RefusalArchiveUnreadable, fmt.Sprintf(format, s.GetShard(), outcome.UnreadFile.Name))
+	}
+}
