@@ -57,7 +57,10 @@ func TestRolesApplyToEveryInterface(t *testing.T) {
 		security.RoleMonitor: {
 			"/", metricsPath, "/wqkv.v1.Admin/GetClusterStatus", "/wqkv.v1.Admin/ShowShard", "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo",
 		},
-		security.RoleRead:  {"/wqkv.v1.KV/Get", "/wqkv.v1.KV/BatchGet", "/wqkv.v1.KV/Scan", "/wqkv.v1.KVStream/Execute", transport.MapPath, transport.SessionPath},
+		security.RoleRead: {
+			"/wqkv.v1.KV/Get", "/wqkv.v1.KV/BatchGet", "/wqkv.v1.KV/Scan", "/wqkv.v1.KV/ListChanges", "/wqkv.v1.KV/Lookup",
+			"/wqkv.v1.KVStream/Execute", transport.MapPath, transport.SessionPath,
+		},
 		security.RoleWrite: {"/wqkv.v1.KV/Put", "/wqkv.v1.KV/Delete", "/wqkv.v1.KV/Add", "/wqkv.v1.KV/Resolve", "/wqkv.v1.KV/Transfer", "/wqkv.v1.KV/Hold", "/wqkv.v1.KV/Capture", "/wqkv.v1.KV/Void"},
 		security.RoleAdmin: {
 			"/wqkv.v1.Admin/Init", "/wqkv.v1.Admin/Reweight", "/wqkv.v1.Admin/RemoveNode", "/wqkv.v1.Admin/SetFault",
