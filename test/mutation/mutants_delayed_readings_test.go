@@ -4,7 +4,7 @@ func init() {
 	mutants = append(mutants, []mutant{
 		{
 			name: "capture_believes_delayed_readings", file: "core/shard/holds.go",
-			original: ".IncludeOwnClock()", replacement: "",
+			original: ".IncludeOwnClock()", replacement: ".WallTime",
 			testPackage: "core/engine", testName: "TestSuddenNetworkDelayAdmitsNoCaptureAfterExpiresAt",
 		},
 		{
