@@ -49,8 +49,15 @@ func (d observedDisk) SaveFile(shard quorum.ShardID, descriptor *archive.Descrip
 }
 
 func (d observedDisk) DeleteFile(key archive.Key) error {
-	d.process.cluster.shards[key.Shard].noteDeletion(d.process, key.Name)
-	return d.Archive.DeleteFile(key)
+	oracle := d.process.cluster.shards[key.Shard]
+	oracle.noteDeletion(d.process, key.Name)
+	err := d.Archive.DeleteFile(key)
+	// A copy that a failed deletion has left can be verified, and reported for a later task.
+	file := oracle.files[key.Name]
+	if err != nil && file != nil && file.hasGoodCopyOn(d.process.node) {
+		file.keepers |= d.process.bit
+	}
+	return err
 }
 
 func (p *process) drawArchiveLatency() time.Duration {
