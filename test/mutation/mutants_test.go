@@ -12,7 +12,7 @@ type mutant struct {
 var mutants = []mutant{
 	{
 		name: "no_joint_phase", file: "core/replica/config.go",
-		original: "Table: table, Old: current,", replacement: "Table: table,",
+		original: "config.Old = current", replacement: "",
 		testPackage: "core/replica", testName: "TestJointTableNeedsQuorumOfOldTableAndFallsBackWhenTruncated",
 	},
 	{

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/base/invariant"
+	"bunting.example/wqkv/internal/base/protocol"
 )
 
 // A batch is its format version, the length of the replicas' records as 4 bytes, those
@@ -20,6 +21,8 @@ const (
 type logState struct {
 	inFlight, spare []byte
 	inFlightNumber  uint64
+	// writtenAt is when the last batch began. No batch begins before nextWriteAt.
+	writtenAt, nextWriteAt time.Duration
 	// needsWrite asks for a batch by the next tick even if it has no records.
 	needsWrite bool
 
@@ -97,7 +100,7 @@ func (e *Engine) writeBatch(ticked bool) {
 	if ticked && (len(e.env.Batch) > batchPrefixBytes || e.log.needsWrite) {
 		e.env.BatchUrgent = true
 	}
-	if !e.env.BatchUrgent || e.log.inFlight != nil {
+	if !e.env.BatchUrgent || e.log.inFlight != nil || e.now.Monotonic < e.log.nextWriteAt {
 		return
 	}
 	batch, sequence := e.env.Batch, e.env.OpenBatch
@@ -109,8 +112,20 @@ func (e *Engine) writeBatch(ticked bool) {
 	e.log.inFlight = e.witnesses.appendTo(batch)
 	e.log.addBatch(sequence, len(e.log.inFlight))
 	e.openBatch(sequence + 1)
+	e.log.writtenAt = e.now.Monotonic
 	e.monitor.NoteFlushStart(e.now.Monotonic)
 	e.host.WriteBatch(sequence, e.log.inFlight)
+}
+
+// computeFollowUpDelay returns how long a slow disk stays idle after a flush. The acknowledgements of that flush
+// cause the next step of a table change, which would otherwise just miss the next batch and wait for two.
+func (e *Engine) computeFollowUpDelay(flushDuration time.Duration) time.Duration {
+	// The delay covers a tick of the leader's planner and a few fast round trips, and costs the disk at most an eighth of its time.
+	const followUpDelay = 3 * tickInterval
+	if e.env.ProtocolVersion < protocol.Version5 || !e.ownHealth.HasSlowDisk || flushDuration < 8*followUpDelay {
+		return 0
+	}
+	return followUpDelay
 }
 
 // RequestFlush starts a batch by the next tick, so that an idle node learns of a failure of its store.
@@ -136,6 +151,7 @@ func (e *Engine) CompleteBatch(err error) {
 		return
 	}
 	e.monitor.NoteFlushEnd(e.now.Monotonic)
+	e.log.nextWriteAt = e.now.Monotonic + e.computeFollowUpDelay(e.now.Monotonic-e.log.writtenAt)
 	e.env.FlushedBatch++
 	e.witnesses.flushedNumber = e.log.inFlightNumber
 	e.notifyFlushWaiters()

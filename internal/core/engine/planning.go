@@ -14,6 +14,8 @@ import (
 // planningState is what the engine tracks of one shard for the planner.
 type planningState struct {
 	isQueuedForPlanning, isLed bool
+	// lackedFastQuorum is from the last plan. It spares the inputs of other shards that question.
+	lackedFastQuorum bool
 	// planAt is zero after an input.
 	planAt time.Duration
 	// repeatRemovalsAt is when the replaced members are next told that they are no members.
@@ -27,6 +29,9 @@ type planningState struct {
 }
 
 func (e *Engine) queueForPlanning(hosted *hostedShard) {
+	if (!hosted.isLed || hosted.lackedFastQuorum) && hosted.IsLeader() && hosted.LacksFastQuorum() {
+		e.planAt = 0 // its writes wait for a new table
+	}
 	if hosted.planAt = 0; !hosted.isQueuedForPlanning {
 		hosted.isQueuedForPlanning = true
 		e.planQueue = append(e.planQueue, hosted)
@@ -86,7 +91,7 @@ func (e *Engine) reportShardChanges(hosted *hostedShard) {
 
 // planShard performs the next action for a led shard, and returns when to plan it again if it has no input.
 func (e *Engine) planShard(hosted *hostedShard) time.Duration {
-	if e.shuttingDown || hosted.IsChanging() || !hosted.HasCommittedInTerm() {
+	if e.shuttingDown || !hosted.CanChangeTable() {
 		return 0
 	}
 	e.repeatRemovals(hosted)
@@ -95,6 +100,8 @@ func (e *Engine) planShard(hosted *hostedShard) time.Duration {
 	view.Table, view.Manual, view.TableAge = hosted.GetTable()
 	view.Files = hosted.GetFiles()
 	view.Ready, view.CatchUpDuration = view.Ready[:0], hosted.MeasureCatchUpDuration()
+	view.LacksFastQuorum = hosted.LacksFastQuorum()
+	hosted.lackedFastQuorum = view.LacksFastQuorum
 	for _, member := range view.Table.Members {
 		view.Ready = append(view.Ready, hosted.IsReady(member.Node))
 	}

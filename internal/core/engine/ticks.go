@@ -45,10 +45,12 @@ func (e *Engine) activateAllShards() {
 	}
 }
 
-// hasNewVerdict ignores the measurements and Stalled, which matter only to a shard with requests.
+// hasNewVerdict ignores the measurements and the fields that matter only to a shard with requests or a campaign.
 func hasNewVerdict(current, next shardpolicy.Health) bool {
 	current.RoundTrip, current.Flush = next.RoundTrip, next.Flush
 	current.Rank, current.Stalled = next.Rank, next.Stalled
+	current.HasFastPeers = next.HasFastPeers
+	current.Unsettled = next.Unsettled
 	return current != next
 }
 

@@ -54,6 +54,11 @@ func (s *shardPlan) planJoin() Action {
 		members = s.addOtherReturns(members)
 	}
 	table, _, _, feasible := s.findNextTable(members)
+	// A table of an operator or of an earlier release may violate the policy, so it is not copied.
+	if s.view.LacksFastQuorum && level == corrective && !s.view.Manual && checkReadThreshold(s.view.Table, buildPolicy(s.clusterMap.Settings, 0)) == nil {
+		table = s.buildTableWithJoiners(members)
+		feasible = true
+	}
 	if !feasible && s.view.TableAge >= slowMoveDelay {
 		s.noteMissingTable(&joiner)
 	}
@@ -67,6 +72,16 @@ func (s *shardPlan) planJoin() Action {
 	}
 	s.reserveJoinSlot(members)
 	return Action{Kind: Reweight, Table: table, Reason: reason, trigger: triggerMembership}
+}
+
+// buildTableWithJoiners changes no vote or threshold. members starts with the current ones.
+func (s *shardPlan) buildTableWithJoiners(members []member) quorum.Table {
+	table := s.view.Table
+	table.Members = slices.Clone(table.Members)
+	for _, joiner := range members[len(table.Members):] {
+		table.Members = append(table.Members, quorum.Member{Node: joiner.id})
+	}
+	return table
 }
 
 func (s *shardPlan) reserveJoinSlot(members []member) {
@@ -208,6 +223,9 @@ func (s *shardPlan) removeOtherSubstitutes(remaining []member, table quorum.Tabl
 
 // planHandoverBeforeRemoval avoids the delay of a leader that removes itself, and hands over only afterwards.
 func (s *shardPlan) planHandoverBeforeRemoval(leaver *member, table quorum.Table) Action {
+	if s.view.LacksFastQuorum {
+		return Action{} // the election would take slow rounds of its own
+	}
 	self := findMember(s.members, s.self)
 	if self == nil || table.FindMember(s.self) >= 0 {
 		return Action{}

@@ -37,6 +37,8 @@ type ShardView struct {
 	TableAge time.Duration
 	// CatchUpDuration is the part of TableAge before the joining members stopped advancing.
 	CatchUpDuration time.Duration
+	// LacksFastQuorum is true if every write quorum has a suspect member. Members without votes then join by one entry.
+	LacksFastQuorum bool
 	// Policy is the result of ComputeShardPolicy for Table.
 	Policy *shardpolicy.Policy
 	// PreviousLeader led the shard before this node, or is 0.

@@ -27,6 +27,9 @@ func (p *Planner) preparePlan(shard *ShardView, state *shardState) shardPlan {
 		m := p.describeNode(entry.Node, intended)
 		m.votes, m.isEligible, m.isRetained = entry.Votes, state.inputs.eligible.Has(index), shard.Policy.Retained.Has(index)
 		m.ready = state.inputs.ready.Has(index) && m.verdict.State != health.Down
+		if shard.LacksFastQuorum && m.class == classDown && m.verdict.IsSettling() {
+			m.class = classSlow // its frames flow, and every write would wait for the verdict
+		}
 		members = append(members, m)
 	}
 	p.memberScratch = members

@@ -71,6 +71,10 @@ func (s *shardPlan) planVotes() (action Action, pending bool) {
 	if !found || !best.isBetterThan(&current, designatedNotHeaviest) {
 		return Action{}, false
 	}
+	if best[needsSlowVoter] > 0 && s.awaitsJoinerForFastQuorum() {
+		s.scheduleRetry()
+		return Action{}, true
+	}
 	level, preferred := optional, findMember(s.members, s.intended[0])
 	switch {
 	case s.isManualInForce():
@@ -97,6 +101,12 @@ func (s *shardPlan) planVotes() (action Action, pending bool) {
 		return Action{}, true
 	}
 	return Action{Kind: Reweight, Table: table, Reason: s.explainVotes(table), trigger: s.findTrigger(table)}, true
+}
+
+// awaitsJoinerForFastQuorum reports that any other change would delay the move by two slow round trips.
+func (s *shardPlan) awaitsJoinerForFastQuorum() bool {
+	return s.view.LacksFastQuorum && s.view.TableAge < slowMoveDelay && len(s.members) > len(s.intended) &&
+		countMembers(s.members, isCatchingUp) > 0
 }
 
 // findMostChanged returns a member that table gives its first vote or takes its last from, or else one that gains a vote.

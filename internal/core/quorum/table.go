@@ -73,6 +73,13 @@ func (t Table) GetEffectiveReadThreshold() int {
 	return max(t.ReadThreshold, min(minorityVotes+1, t.WriteThreshold))
 }
 
+// AddsOnlyNonVoters reports that t is previous, apart from its epoch, with further members that have no votes.
+func (t Table) AddsOnlyNonVoters(previous Table) bool {
+	count := len(previous.Members)
+	return len(t.Members) > count && slices.Equal(t.Members[:count], previous.Members) && t.SumVotes() == previous.SumVotes() &&
+		t.ReadThreshold == previous.ReadThreshold && t.WriteThreshold == previous.WriteThreshold
+}
+
 // FindMember returns the index of node in Members, or -1.
 func (t Table) FindMember(node NodeID) int {
 	return slices.IndexFunc(t.Members, func(member Member) bool { return member.Node == node })

@@ -8,6 +8,7 @@ import (
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/base/invariant"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
@@ -74,6 +75,21 @@ func (r *Replica) activateConfig() {
 	}
 }
 
+// CanChangeTable reports that the replica leads, and knows the previous change to be committed. A leader without a fast
+// quorum need not wait for its term's first commit: a rival's uncommitted joint entry has the same old table, so
+// their quorums intersect, and finishChange waits for that commit.
+func (r *Replica) CanChangeTable() bool {
+	if !r.IsLeader() || r.IsChanging() {
+		return false
+	}
+	return r.HasCommittedInTerm() || r.LacksFastQuorum() && !r.recovery.recovering
+}
+
+// LacksFastQuorum reports that every write quorum has a suspect member. It is false below protocol version 5.
+func (r *Replica) LacksFastQuorum() bool {
+	return r.env.ProtocolVersion >= protocol.Version5 && !r.members.voters.ReachesThreshold(quorum.Write, ^r.getPolicy().Suspect)
+}
+
 // Reweight starts a change of votes, thresholds or members, and returns the new epoch.
 func (r *Replica) Reweight(table quorum.Table, reason string, manual bool) (uint64, error) {
 	if err := table.Validate(); err != nil {
@@ -82,26 +98,39 @@ func (r *Replica) Reweight(table quorum.Table, reason string, manual bool) (uint
 	if !r.IsLeader() {
 		return 0, ErrNotLeader
 	}
-	if !r.HasCommittedInTerm() || r.IsChanging() {
+	if !r.CanChangeTable() {
 		return 0, fmt.Errorf("%w: an election or another change is in flight", ErrBusy)
 	}
 	current := r.members.getConfig().Table
+	table.Epoch = current.Epoch + 1
+	config := Config{Table: table, Reason: reason, Manual: manual}
+	// Every quorum of a table that only adds members without votes is one of the current table. A joint step would cost a slow round trip.
+	if !r.LacksFastQuorum() || !table.AddsOnlyNonVoters(current) {
+		if err := r.checkVoters(table, current); err != nil {
+			return 0, err
+		}
+		config.Old = current
+	}
+	r.proposeConfig(config)
+	r.env.Counters.Reweights++
+	return table.Epoch, nil
+}
+
+// checkVoters fails unless the members that gain votes in table are ready, and responsive ones have its write threshold.
+func (r *Replica) checkVoters(table, current quorum.Table) error {
 	responsiveVotes := 0
 	for _, member := range table.Members {
 		if member.Votes > current.GetVotes(member.Node) && !r.IsReady(member.Node) {
-			return 0, fmt.Errorf("%w: a member that would gain votes has not caught up", ErrBusy)
+			return fmt.Errorf("%w: a member that would gain votes has not caught up", ErrBusy)
 		}
 		if r.isResponsive(member.Node) {
 			responsiveVotes += member.Votes
 		}
 	}
 	if responsiveVotes < table.WriteThreshold {
-		return 0, fmt.Errorf("%w: responsive members would have %d of the %d votes needed", ErrBusy, responsiveVotes, table.WriteThreshold)
+		return fmt.Errorf("%w: responsive members would have %d of the %d votes needed", ErrBusy, responsiveVotes, table.WriteThreshold)
 	}
-	table.Epoch = current.Epoch + 1
-	r.proposeConfig(Config{Table: table, Old: current, Reason: reason, Manual: manual})
-	r.env.Counters.Reweights++
-	return table.Epoch, nil
+	return nil
 }
 
 // finishChange appends the final entry once the joint one is committed, also for a change that an earlier leader began.

@@ -56,6 +56,8 @@ type ballot struct {
 	startedAt       time.Duration
 	// hasRival is true after a refusal that the voter's log does not explain.
 	hasRival bool
+	// hasPrecedingRival is true once this replica has granted the pre-vote of a member that may skip the late ones instead.
+	hasPrecedingRival bool
 }
 
 // candidateChoice is the leaderless voter whose log is furthest ahead of this replica's.
@@ -230,6 +232,8 @@ func (r *Replica) handleVoteReply(from quorum.NodeID, reply *Message) {
 
 func (r *Replica) countVotes() {
 	switch {
+	case r.maySkipLatePreVotes():
+		r.startElection()
 	case !r.election.ballot.flushed || r.lacksCommittedEntry() || !r.members.hasQuorum(r.env, quorum.Write, r.election.ballot.replies):
 		if !r.members.voters.ReachesThreshold(quorum.Write, r.getPolicy().Responsive&^r.election.ballot.refused) {
 			r.sendCampaignHint()

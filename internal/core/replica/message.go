@@ -53,6 +53,8 @@ const (
 	CatchUpNotice
 	// TrustReply answers a RecoveryQuery whose TrustID (RPCID) the sender shares. It has BootID and LineageID; see trust.go.
 	TrustReply MessageKind = 56
+	// ConditionalVote answers a Vote, from version 5. It counts if the candidate's log reaches Position, for which Payload has the entries.
+	ConditionalVote MessageKind = 80
 )
 
 // Message is a request or reply between two replicas of a shard.

@@ -38,6 +38,9 @@ type node struct {
 	seenIncarnations [nodeCount + 1]int
 
 	crashed, paused, diskStalled, timersStopped bool
+	// lateNodes are Down in this node's view although they receive its messages.
+	lateNodes   nodeIDs
+	isUnsettled bool
 	// Without startApplyJob, a job stays pending until the next tick or use of the store.
 	startApplyJob func(*shard.ApplyJob)
 	// inbox contains the messages that arrive during a pause.
@@ -64,9 +67,9 @@ func (n *node) GetName(peer quorum.NodeID) string { return fmt.Sprint("n", peer)
 // GetHealth reports crashes, pauses and partitions at once. Rules on messages do not affect it.
 func (n *node) GetHealth(peer quorum.NodeID) shardpolicy.Health {
 	if peer == n.id {
-		return shardpolicy.Health{}
+		return shardpolicy.Health{HasFastPeers: len(n.lateNodes) > 0, Unsettled: n.isUnsettled}
 	}
-	down := !n.cluster.nodes[peer].isRunning() || n.cluster.IsCut[n.id][peer]
+	down := !n.cluster.nodes[peer].isRunning() || n.cluster.IsCut[n.id][peer] || slices.Contains(n.lateNodes, peer)
 	return shardpolicy.Health{Down: down, Suspect: down, Rank: [2]int{int(peer), int(peer)}}
 }
 

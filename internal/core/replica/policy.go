@@ -83,7 +83,9 @@ func (e *Env) isStalled(node quorum.NodeID) bool      { return e.Node.GetHealth(
 func (e *Env) isFitSuccessor(node quorum.NodeID) bool { return e.Node.GetHealth(node).IsFitSuccessor() }
 func (e *Env) getReadRank(node quorum.NodeID) int     { return e.Node.GetHealth(node).Rank[quorum.Read] }
 
-// These two are asked also during a campaign, which must not compute a policy at each change of a verdict.
+// These are asked also during a campaign, which must not compute a policy at each change of a verdict.
 
 func (e *Env) isDown(node quorum.NodeID) bool { return e.Node.GetHealth(node).Down }
+func (e *Env) hasFastPeers() bool             { return e.Node.GetHealth(e.Self).HasFastPeers }
+func (e *Env) isUnsettled() bool              { return e.Node.GetHealth(e.Self).Unsettled }
 func (e *Env) isIsolated() bool               { return e.Node.GetHealth(e.Self).Isolated }

@@ -174,9 +174,10 @@ func (r *Replica) expireBarriers() {
 		return
 	}
 	r.barriers.retireRounds(r.application, func(round *readRound) (BarrierResult, bool) {
-		// The onset of a network delay looks like a partition until the first late frames arrive, so only a round that began without a quorum ends early.
+		// The onset of a network delay looks like a partition until the first late frames arrive, so only a round that began without a quorum ends early,
+		// and none just after most peers fell silent.
 		timeout := RoundTimeout
-		if !round.hadReachableQuorum && !r.reachesReadQuorum() {
+		if !round.hadReachableQuorum && !r.reachesReadQuorum() && !r.env.isUnsettled() {
 			timeout = QueueTimeout
 		}
 		if r.env.Now-round.sentAt <= timeout+4*r.GetLatency(quorum.Read) {

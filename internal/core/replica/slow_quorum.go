@@ -5,11 +5,11 @@ package replica
 
 import "bunting.example/wqkv/internal/core/quorum"
 
-// awaitsLateVotes keeps an uncontested ballot open beyond its timeout, which was predicted before its voters turned slow.
-// A new attempt would need the same voters, and two more of their round trips.
+// awaitsLateVotes keeps a ballot open beyond its timeout, which was predicted before its voters turned slow.
+// A new attempt would need the same voters, and two more of their round trips. A rival ends it only if fast voters could decide the next.
 func (r *Replica) awaitsLateVotes() bool {
 	current := &r.election.ballot
-	return r.role == candidate && !current.hasRival && r.env.Now-current.startedAt < lateVoteTimeout && r.members.voters.ReachesThreshold(quorum.Write, ^current.refused)
+	return r.role == candidate && (!current.hasRival || r.LacksFastQuorum()) && r.env.Now-current.startedAt < lateVoteTimeout && r.members.voters.ReachesThreshold(quorum.Write, ^current.refused)
 }
 
 // encodeEntriesForRefusal returns the Payload of a VoteReply to a candidate whose log ends at last: the entries that are this voter's only objection.

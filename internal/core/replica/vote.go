@@ -23,6 +23,9 @@ func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
 	} else if !leaderless {
 		r.verifyLeader()
 	}
+	if accepted {
+		r.noteGrantedPreVote(from)
+	}
 	if accepted && !r.election.yielded && r.HasData() && r.role != candidate && !r.IsLeader() &&
 		(r.role == follower || message.Position.IsAfter(position) || r.getPriority(from) > r.getPriority(r.env.Self)) {
 		r.becomeWaitingFollower()
@@ -47,12 +50,19 @@ func (r *Replica) handleVote(from quorum.NodeID, message *Message) {
 	// The vote names an incarnation: a candidate that forgot its term must not win it twice.
 	unused := r.state.VotedFor == 0 || r.state.VotedFor == from && r.state.VotedBootID == message.BootID
 	accepted := message.Term == r.state.Term && unused && !position.IsAfter(message.Position)
-	if accepted && r.state.VotedFor == 0 {
+	isConditional := message.Term == r.state.Term && unused && position == r.log.last && r.canVoteConditionally(message.Position)
+	if (accepted || isConditional) && r.state.VotedFor == 0 {
 		r.state.VotedFor, r.state.VotedBootID = from, message.BootID
 		r.saveState()
 	} else if message.Term == r.state.Term && r.role == follower && r.leader == 0 && r.HasData() {
 		// The candidate may win without this vote, and sends a CampaignHint if it cannot.
 		r.election.campaignTimer.postponeTo(r.env.Now + campaignStagger + r.getCampaignDelay())
+	}
+	if isConditional {
+		r.replyAfterFlush(from, Message{
+			Kind: ConditionalVote, Urgent: true, RPCID: message.RPCID, Position: position, Payload: r.encodeEntriesAfter(message.Position),
+		})
+		return
 	}
 	r.replyAfterFlush(from, Message{
 		Kind: VoteReply, Urgent: true, RPCID: message.RPCID, Accepted: accepted, IsLeaderless: r.HasData(), Position: position,

@@ -61,6 +61,8 @@ func (s *Shard) GetLeader() quorum.NodeID        { return s.replica.GetLeader() 
 func (s *Shard) GetAppliedIndex() uint64         { return s.replica.GetLog().GetAppliedIndex() }
 func (s *Shard) GetPolicy() *shardpolicy.Policy  { return s.replica.GetPolicy() }
 func (s *Shard) ListMembers() []quorum.NodeID    { return s.replica.ListMembers() }
+func (s *Shard) CanChangeTable() bool            { return s.replica.CanChangeTable() }
+func (s *Shard) LacksFastQuorum() bool           { return s.replica.LacksFastQuorum() }
 func (s *Shard) HasData() bool                   { return s.replica.HasData() }
 func (s *Shard) HasCapacity() bool               { return s.replica.GetPolicy().HasCapacity }
 func (s *Shard) HasCommittedInTerm() bool        { return s.replica.HasCommittedInTerm() }

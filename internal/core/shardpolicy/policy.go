@@ -15,6 +15,10 @@ type Health struct {
 	OutboundCut bool
 	// Isolated is set for the local node while all its peers are Down.
 	Isolated bool
+	// Unsettled is set for the local node just after it has lost or regained most peers.
+	Unsettled bool
+	// HasFastPeers is set for the local node while the faults that it sees are unlikely to be its own.
+	HasFastPeers bool
 	// Suspect peers should not lead: followers campaign against them.
 	Suspect bool
 	// HasSlowDisk peers are Suspect only for their flushes.
