@@ -66,7 +66,7 @@ func New(config Config, host Host, restored *Restored, now Time) *Engine {
 	random := rand.New(rand.NewPCG(config.BootID, uint64(config.Self)))
 	e.env.Host, e.env.Secret = (*replicaHost)(e), config.Secret
 	e.env.Env = replica.Env{
-		Node: (*replicaHost)(e), Backlogs: (*replicaHost)(e), Self: e.self, Now: now.Monotonic, Rand: random,
+		Node: (*replicaHost)(e), Backlogs: (*replicaHost)(e), Planner: (*replicaHost)(e), Self: e.self, Now: now.Monotonic, Rand: random,
 		RecoveryTimeout:        e.options.RecoveryTimeout,
 		RetainedLogBytes:       e.options.RetainedLogBytes,
 		RetainedLogBudgetBytes: e.options.RetainedLogBudgetBytes,

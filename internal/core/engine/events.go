@@ -45,6 +45,9 @@ func (e *Engine) observeShard(hosted *hostedShard) {
 	observed := &hosted.observed
 	if hosted.IsLeader() && !observed.isLeader {
 		e.GetEvents().RecordShardEvent(hosted.GetShard(), e.explainElection(hosted))
+		if hosted.HasRequestedChange() {
+			hosted.deferUntilCommitted(hosted.requestedChange)
+		}
 	}
 	if hosted.IsHalted() && !observed.isHalted {
 		e.GetEvents().RecordShardEvent(hosted.GetShard(), event.Event{Kind: event.ReplicaStopped, Node: e.self, Detail: hosted.GetStatus().HaltReason})

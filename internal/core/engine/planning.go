@@ -16,6 +16,8 @@ type planningState struct {
 	isQueuedForPlanning, isLed bool
 	// lackedFastQuorum is from the last plan. It spares the inputs of other shards that question.
 	lackedFastQuorum bool
+	// requestedChange describes the result of the last PlanFastTable.
+	requestedChange event.Event
 	// planAt is zero after an input.
 	planAt time.Duration
 	// repeatRemovalsAt is when the replaced members are next told that they are no members.
@@ -117,6 +119,19 @@ func (e *Engine) planShard(hosted *hostedShard) time.Duration {
 	}
 	e.retainFaultyJoiners(view.ID)
 	return e.planner.GetRecheckTime(view.ID)
+}
+
+// PlanFastTable implements replica.TablePlanner.
+func (h *replicaHost) PlanFastTable(id quorum.ShardID, fastVoters []quorum.NodeID) (table quorum.Table, reason string, found bool) {
+	hosted := (*Engine)(h).findShard(id)
+	view := planner.ShardView{ID: id, Policy: hosted.GetPolicy()}
+	view.Table, view.Manual, view.TableAge = hosted.GetTable()
+	for _, member := range view.Table.Members {
+		view.Ready = append(view.Ready, slices.Contains(fastVoters, member.Node))
+	}
+	action := h.planner.PlanFastTable(&view)
+	hosted.requestedChange = event.Event{Kind: event.VotesChanged, Node: action.CauseNode, Detail: action.Cause}
+	return action.Table, action.Reason, action.Kind == planner.Reweight
 }
 
 // retainFaultyJoiners keeps monitoring the faulty nodes that a move waits for. A node of another cell would otherwise

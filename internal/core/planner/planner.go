@@ -201,10 +201,7 @@ func (p *Planner) Plan(shard *ShardView) Action {
 			p.load.working = append(p.load.working, state)
 		}
 	}
-	inputs := planInputs{epoch: shard.Table.Epoch, healthGeneration: p.monitor.GetGeneration(), clusterMap: p.clusterMap, eligible: shard.Policy.Eligible}
-	for index, ready := range shard.Ready {
-		inputs.ready |= quorum.Set(countIf(ready)) << index
-	}
+	inputs := p.buildInputs(shard)
 	if state.latencyGeneration != p.survey.generation || state.work > 0 && p.load.overloadedSince > 0 {
 		// The offset spreads thousands of shards over several rounds.
 		state.recheckAt = min(state.recheckAt, p.now+time.Duration(mixHash(shard.ID, p.self)%uint64(retryInterval)))
@@ -221,4 +218,12 @@ func (p *Planner) Plan(shard *ShardView) Action {
 	}
 	p.actionCounts[action.Kind][action.trigger]++
 	return action
+}
+
+func (p *Planner) buildInputs(shard *ShardView) planInputs {
+	inputs := planInputs{epoch: shard.Table.Epoch, healthGeneration: p.monitor.GetGeneration(), clusterMap: p.clusterMap, eligible: shard.Policy.Eligible}
+	for index, ready := range shard.Ready {
+		inputs.ready |= quorum.Set(countIf(ready)) << index
+	}
+	return inputs
 }

@@ -80,6 +80,11 @@ func (t Table) AddsOnlyNonVoters(previous Table) bool {
 		t.ReadThreshold == previous.ReadThreshold && t.WriteThreshold == previous.WriteThreshold
 }
 
+// HasSameMembers reports that both tables list the same nodes in the same order.
+func (t Table) HasSameMembers(other Table) bool {
+	return slices.EqualFunc(t.Members, other.Members, func(first, second Member) bool { return first.Node == second.Node })
+}
+
 // FindMember returns the index of node in Members, or -1.
 func (t Table) FindMember(node NodeID) int {
 	return slices.IndexFunc(t.Members, func(member Member) bool { return member.Node == node })

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -67,11 +68,13 @@ func (r *Replica) IsChanging() bool {
 
 // activateConfig makes the newest configuration the one that quorums are counted in.
 func (r *Replica) activateConfig() {
+	previousNodes := r.members.voters.Nodes
 	r.members.activate(r.env, r.newProgress())
 	r.policy.invalidate()
 	r.takeover.poll = takeoverPoll{} // its replies are indexed by the previous members
-	if r.role == preCandidate || r.role == candidate {
-		r.becomeWaitingFollower() // the replies so far are indexed by the previous members
+	// So are those of a ballot. A candidate's log changes only by a conditional vote, after which its votes still count.
+	if r.role == preCandidate || r.role == candidate && !slices.Equal(previousNodes, r.members.voters.Nodes) {
+		r.becomeWaitingFollower()
 	}
 }
 
@@ -135,7 +138,7 @@ func (r *Replica) checkVoters(table, current quorum.Table) error {
 
 // finishChange appends the final entry once the joint one is committed, also for a change that an earlier leader began.
 func (r *Replica) finishChange() {
-	if config := r.members.getConfig(); config.isJoint() && r.log.commitIndex >= max(config.position.Index, r.leadership.termStartIndex) {
+	if config := r.members.getConfig(); config.isJoint() && r.log.commitIndex >= max(config.position.Index, cmp.Or(r.leadership.requestedIndex, r.leadership.termStartIndex)) {
 		r.proposeConfig(Config{Table: config.Table, Reason: config.Reason, Manual: config.Manual})
 	}
 }

@@ -58,6 +58,7 @@ type ballot struct {
 	hasRival bool
 	// hasPrecedingRival is true once this replica has granted the pre-vote of a member that may skip the late ones instead.
 	hasPrecedingRival bool
+	change            requestedChange
 }
 
 // candidateChoice is the leaderless voter whose log is furthest ahead of this replica's.
@@ -137,7 +138,7 @@ func (r *Replica) startPreVote() {
 	isRetry, firstRPCID := r.role == preCandidate, r.election.ballot.firstRPCID
 	r.becomePreCandidate()
 	r.election.yielded = false
-	r.startBallot(minCampaignRetry)
+	r.startBallot(minCampaignRetry, requestedChange{})
 	if isRetry {
 		r.election.ballot.firstRPCID = firstRPCID
 	}
@@ -152,19 +153,21 @@ func (r *Replica) startPreVote() {
 	}
 }
 
-func (r *Replica) startElection() {
+func (r *Replica) startElection() { r.startElectionWithChange(requestedChange{}) }
+
+func (r *Replica) startElectionWithChange(change requestedChange) {
 	if r.isLoading { // a handover or a takeover has no pre-vote
 		return
 	}
 	r.becomeCandidate()
-	r.startBallot(4 * minCampaignRetry)
+	r.startBallot(4*minCampaignRetry, change)
 }
 
-func (r *Replica) startBallot(timeout time.Duration) {
+func (r *Replica) startBallot(timeout time.Duration, change requestedChange) {
 	timeout = timeout<<min(r.election.attemptCount, maxRetryDoublings) + 4*r.GetLatency(quorum.Write)
 	r.election.campaignTimer.reset(r.env.Now + timeout + r.env.drawJitter(timeout/2))
 	rpcID := r.env.newRPCID()
-	r.election.ballot = ballot{firstRPCID: rpcID, rpcID: rpcID, startedAt: r.env.Now}
+	r.election.ballot = ballot{firstRPCID: rpcID, rpcID: rpcID, startedAt: r.env.Now, change: change}
 	r.requestVotes()
 	kind := PreVoteReply
 	if r.role == candidate {
@@ -183,7 +186,11 @@ func (r *Replica) requestVotes() {
 	for index := range r.members.peers {
 		if member := &r.members.peers[index]; index != r.members.selfIndex && !(r.election.ballot.replies.Accepted | r.election.ballot.refused).Has(index) {
 			member.silence.noteRequest(r.env, quorum.Write)
-			r.send(member.node, Message{Kind: kind, Urgent: true, RPCID: r.election.ballot.rpcID, BootID: r.recovery.bootID, Position: r.log.last, Accepted: member.node == repairSource})
+			request := Message{Kind: kind, Urgent: true, RPCID: r.election.ballot.rpcID, BootID: r.recovery.bootID, Position: r.log.last, Accepted: member.node == repairSource}
+			if member.node == r.election.ballot.change.predecessor {
+				request.Payload = r.election.ballot.change.payload
+			}
+			r.send(member.node, request)
 		}
 	}
 }
@@ -233,13 +240,15 @@ func (r *Replica) handleVoteReply(from quorum.NodeID, reply *Message) {
 func (r *Replica) countVotes() {
 	switch {
 	case r.maySkipLatePreVotes():
-		r.startElection()
+		r.startElectionWithChange(r.planRequestedChange())
 	case !r.election.ballot.flushed || r.lacksCommittedEntry() || !r.members.hasQuorum(r.env, quorum.Write, r.election.ballot.replies):
 		if !r.members.voters.ReachesThreshold(quorum.Write, r.getPolicy().Responsive&^r.election.ballot.refused) {
 			r.sendCampaignHint()
 		}
 	case r.role == candidate:
-		r.becomeLeader()
+		if !r.awaitsPredecessor() {
+			r.becomeLeader()
+		}
 	case r.isIsolated():
 		// Delayed members grant each other's late pre-votes, and would depose a healthy leader.
 		r.becomeWaitingFollower()

@@ -59,8 +59,9 @@ type Env struct {
 	lastRecoveryQueryAt time.Duration
 	// windowDemandBytes is the sum of the leaders' extensions of their send windows.
 	windowDemandBytes int
-	// Backlogs is optional.
+	// Backlogs and Planner are optional.
 	Backlogs BacklogStore
+	Planner  TablePlanner
 	// Hedging asks the fastest quorum first. Without it, every round goes to every member.
 	Hedging bool
 

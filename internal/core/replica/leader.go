@@ -10,6 +10,8 @@ import (
 type leadership struct {
 	// termStartIndex is the leader's first entry; only entries from there on are committed by counting.
 	termStartIndex uint64
+	// requestedIndex is the one exception, a joint entry of the previous term, or 0; see requested_change.go.
+	requestedIndex uint64
 	// Entries up to broadcastIndex go to every member at once instead of to the fastest quorum.
 	broadcastIndex uint64
 	// One uncommitted entry at a time is timed: timedIndex was the last index at timedAt.
@@ -115,6 +117,9 @@ func (r *Replica) AdvanceCommit() {
 			}
 			r.log.commitThrough(index)
 		}
+	}
+	if r.canCommitRequestedChange() {
+		r.log.commitThrough(r.leadership.requestedIndex)
 	}
 	r.timeNextCommit()
 }

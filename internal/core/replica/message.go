@@ -27,7 +27,7 @@ const (
 	PreVote
 	// PreVoteReply has Position, BootID and Flags. IsLeaderless is set if only Position can have prevented acceptance. For Payload, see log_sharing.go.
 	PreVoteReply
-	// Vote has the candidate's Position and BootID.
+	// Vote has the candidate's Position and BootID. From version 5, Payload may be a Config; see requested_change.go.
 	Vote
 	// VoteReply is like PreVoteReply.
 	VoteReply

@@ -56,6 +56,7 @@ func (r *Replica) becomeLeader() {
 	if r.role != candidate || r.state.VotedFor != r.env.Self || !r.election.ballot.flushed {
 		invariant.Failf("shard %d: leading term %d from role %d, without a flushed vote for itself", r.shard, r.state.Term, r.role)
 	}
+	change := r.election.ballot.change
 	r.role, r.leader = leader, r.env.Self
 	r.election, r.ownCatchUp.isBehind = election{}, false
 	r.leadership = leadership{}
@@ -63,6 +64,7 @@ func (r *Replica) becomeLeader() {
 		r.members.peers[index].progress = r.newProgress()
 		r.members.peers[index].seedProgress(&r.log)
 	}
+	r.countPredecessorVote(change)
 	if r.recovery.recovering {
 		r.proposeRecoveryEntry(incarnation{r.env.Self, r.recovery.bootID, r.env.LineageID})
 	} else {

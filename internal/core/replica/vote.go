@@ -50,7 +50,7 @@ func (r *Replica) handleVote(from quorum.NodeID, message *Message) {
 	// The vote names an incarnation: a candidate that forgot its term must not win it twice.
 	unused := r.state.VotedFor == 0 || r.state.VotedFor == from && r.state.VotedBootID == message.BootID
 	accepted := message.Term == r.state.Term && unused && !position.IsAfter(message.Position)
-	isConditional := message.Term == r.state.Term && unused && position == r.log.last && r.canVoteConditionally(message.Position)
+	isConditional := message.Term == r.state.Term && unused && r.canVoteConditionally(message.Position)
 	if (accepted || isConditional) && r.state.VotedFor == 0 {
 		r.state.VotedFor, r.state.VotedBootID = from, message.BootID
 		r.saveState()
@@ -59,9 +59,7 @@ func (r *Replica) handleVote(from quorum.NodeID, message *Message) {
 		r.election.campaignTimer.postponeTo(r.env.Now + campaignStagger + r.getCampaignDelay())
 	}
 	if isConditional {
-		r.replyAfterFlush(from, Message{
-			Kind: ConditionalVote, Urgent: true, RPCID: message.RPCID, Position: position, Payload: r.encodeEntriesAfter(message.Position),
-		})
+		r.sendConditionalVote(from, message)
 		return
 	}
 	r.replyAfterFlush(from, Message{

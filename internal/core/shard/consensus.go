@@ -67,6 +67,7 @@ func (s *Shard) HasData() bool                   { return s.replica.HasData() }
 func (s *Shard) HasCapacity() bool               { return s.replica.GetPolicy().HasCapacity }
 func (s *Shard) HasCommittedInTerm() bool        { return s.replica.HasCommittedInTerm() }
 func (s *Shard) HasDeferredReplies() bool        { return s.replica.HasDeferredReplies() }
+func (s *Shard) HasRequestedChange() bool        { return s.replica.HasRequestedChange() }
 func (s *Shard) HasSuccessor() bool              { return s.replica.HasSuccessor() }
 func (s *Shard) IsAwaitingData() bool            { return s.replica.IsAwaitingData() }
 func (s *Shard) IsChanging() bool                { return s.replica.IsChanging() }

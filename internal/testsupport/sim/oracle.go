@@ -5,6 +5,7 @@ package sim
 //   - A term has one leader, and a position one entry.
 //   - Every replica's committed prefix lies on the trunk.
 //   - An entry commits only in its own term or below such an entry, once it is flushed on a write quorum.
+//     A joint entry may also commit in the term directly after its own.
 //   - Recovery ends only after the replica has flushed an entry that committed after its boot.
 //   - Replicas at the same applied index have the same digest.
 //   - The state machine agrees with the model, which applies a request ID at most once.
@@ -152,7 +153,10 @@ func (o *shardOracle) recordCommit(observed *process, state *shard.Inspection) {
 	if len(added) == 0 {
 		return
 	}
-	if o.leaders[top.position.Term] != observed {
+	isRequestedChange := top.config.position == top.position && len(top.config.Old.Members) > 0 && o.leaders[top.position.Term+1] == observed
+	if isRequestedChange {
+		o.cluster.count("joint entry committed by the next term's leader")
+	} else if o.leaders[top.position.Term] != observed {
 		failf("shard %d: %s was the first to commit position %v, but did not lead that term", o.id, observed.name, top.position)
 	}
 	// The leader counted under its newest configuration, and may have appended another since.
