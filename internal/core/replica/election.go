@@ -27,6 +27,8 @@ type election struct {
 	wasIsolated bool
 	// leaderCheckAt is when to ask the presumed leader whether it leads; 0 once it has shown that.
 	leaderCheckAt time.Duration
+	// voteOpenUntil bounds the ballot of the candidate that has this replica's vote; 0 once that ballot is known to have ended.
+	voteOpenUntil time.Duration
 
 	ballot ballot
 }
@@ -119,7 +121,7 @@ func (r *Replica) tickElection() {
 		r.becomeWaitingFollower() // late pre-votes could otherwise complete the ballot just as the isolation ends
 		r.election.wasIsolated = true
 		r.election.campaignTimer.postponeTo(r.env.Now + r.getCampaignDelay())
-	case r.env.Now >= r.election.campaignTimer.expiresAt && !r.awaitsLateVotes():
+	case r.env.Now >= r.election.campaignTimer.expiresAt && !r.awaitsLateVotes() && !r.awaitsOtherCandidate():
 		r.sendCampaignHint()
 		r.startPreVote()
 	case r.role != follower && r.env.Now >= r.election.ballot.retransmitAt:

@@ -21,6 +21,7 @@ func (r *Replica) acceptLeader(from quorum.NodeID, message *Message) bool {
 		r.election.attemptCount = 0
 	}
 	r.election.leaderCheckAt = 0
+	r.election.voteOpenUntil = 0
 	if !r.admitLeaderUnderTrust(from) {
 		return false
 	}

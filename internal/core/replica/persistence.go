@@ -185,9 +185,7 @@ func (r *Replica) replyAfterFlush(to quorum.NodeID, message Message) {
 	if len(r.deferred) == 0 {
 		r.disk.deferringSince = r.env.Now
 	}
-	if r.sendUnflushedCopy(to, message); len(r.deferred) > 0 {
-		message.Payload = nil // at most one waits
-	}
+	r.sendUnflushedCopy(to, message)
 	r.deferred.add(deferredReply{r.disk.lastBatch, to, message})
 }
 

@@ -1,6 +1,10 @@
 package replica
 
-import "bunting.example/wqkv/internal/core/quorum"
+import (
+	"slices"
+
+	"bunting.example/wqkv/internal/core/quorum"
+)
 
 // maxDeferredReplies bounds the replies that wait for a stalled disk. Senders retransmit.
 const maxDeferredReplies = 1024
@@ -14,7 +18,11 @@ type deferredReply struct {
 // replyQueue contains the replies that wait for a flush, in the order of their batches.
 type replyQueue []deferredReply
 
+// add keeps at most one Payload in the queue, which bounds its memory.
 func (q *replyQueue) add(reply deferredReply) {
+	if len(reply.message.Payload) > 0 && slices.ContainsFunc(*q, func(queued deferredReply) bool { return len(queued.message.Payload) > 0 }) {
+		reply.message.Payload = nil
+	}
 	if count := len(*q); count > 0 && reply.covers(&(*q)[count-1]) {
 		last := &(*q)[count-1].message
 		reply.message.Urgent = reply.message.Urgent || last.Urgent

@@ -12,6 +12,14 @@ func (r *Replica) awaitsLateVotes() bool {
 	return r.role == candidate && (!current.hasRival || r.LacksFastQuorum()) && r.env.Now-current.startedAt < lateVoteTimeout && r.members.voters.ReachesThreshold(quorum.Write, ^current.refused)
 }
 
+// awaitsOtherCandidate keeps a voter from campaigning while its fast candidate waits for slow votes.
+// The slow members would grant its pre-votes, and it would depose that candidate just after the election.
+func (r *Replica) awaitsOtherCandidate() bool {
+	votedFor := r.state.VotedFor
+	hasOpenVote := votedFor != 0 && votedFor != r.env.Self && r.leader == 0 && r.env.Now < r.election.voteOpenUntil
+	return hasOpenVote && !r.env.isSuspect(votedFor) && r.LacksFastQuorum()
+}
+
 // encodeEntriesForRefusal returns the Payload of a VoteReply to a candidate whose log ends at last: the entries that are this voter's only objection.
 func (r *Replica) encodeEntriesForRefusal(last Position) []byte {
 	if r.state.VotedFor != 0 || r.leader != 0 || last == r.log.last || !r.log.contains(last) {

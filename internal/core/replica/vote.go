@@ -9,6 +9,9 @@ func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
 		r.handlePoll(from, message)
 		return
 	}
+	if from == r.state.VotedFor && message.Term == r.state.Term {
+		r.election.voteOpenUntil = 0
+	}
 	r.forgetLeader(from)
 	r.notifyIfRemoved(from)
 	hasYielded := r.yieldToCandidate(from, message.Term)
@@ -53,6 +56,7 @@ func (r *Replica) handleVote(from quorum.NodeID, message *Message) {
 	isConditional := message.Term == r.state.Term && unused && r.canVoteConditionally(message.Position)
 	if (accepted || isConditional) && r.state.VotedFor == 0 {
 		r.state.VotedFor, r.state.VotedBootID = from, message.BootID
+		r.election.voteOpenUntil = r.env.Now + lateVoteTimeout
 		r.saveState()
 	} else if message.Term == r.state.Term && r.role == follower && r.leader == 0 && r.HasData() {
 		// The candidate may win without this vote, and sends a CampaignHint if it cannot.

@@ -69,12 +69,7 @@ type faultState struct {
 
 func (c *cluster) runFaultPhase() {
 	c.isInjecting = true
-	c.repeatWhileInjecting(c.faultInterval, func() {
-		chosen := pick(c.random, c.faults...)
-		c.tracef("fault: %s", chosen.name)
-		c.count("fault: " + chosen.name)
-		chosen.inject(c)
-	})
+	c.repeatWhileInjecting(c.faultInterval, func() { c.injectFault(pick(c.random, c.faults...)) })
 	if c.reweightInterval > 0 {
 		c.repeatWhileInjecting(c.reweightInterval, c.forceTable)
 	}
@@ -93,6 +88,12 @@ func (c *cluster) runFaultPhase() {
 			n.adoptMap(c.clusterMap)
 		}
 	}
+}
+
+func (c *cluster) injectFault(chosen fault) {
+	c.tracef("fault: %s", chosen.name)
+	c.count("fault: " + chosen.name)
+	chosen.inject(c)
 }
 
 func (c *cluster) repeatWhileInjecting(meanInterval time.Duration, action func()) {

@@ -47,6 +47,8 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 			configureReplacedMinority(&s)
 		} else if isTrustSeed(seed) {
 			configureTrust(&s)
+		} else if isOnsetSeed(seed) {
+			configureOnset(&s)
 		}
 		if seed%upgradeSeedInterval == 0 {
 			configureUpgrade(&s)
