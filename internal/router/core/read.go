@@ -64,6 +64,9 @@ func (p *partition) advanceRead(op *operation, now time.Duration) time.Duration 
 			}
 		}
 		target = op.selectReadReplica(now, true)
+		if target == nil && cost == 0 {
+			target = op.selectFasterReplica(now)
+		}
 	}
 	if target == nil || !p.send(op, target, rolePrimary, now) {
 		return op.getPollTime(now)
@@ -96,6 +99,18 @@ func (op *operation) selectReadReplica(now time.Duration, requireHealthy bool) *
 		return conn
 	}
 	return op.selectReplica(now, requireHealthy)
+}
+
+// selectFasterReplica returns a degraded replica that is far faster than those of op's attempts, or nil.
+// The reads of a shard that waited for a quorum make all its fast members look slow for minSlowDuration.
+func (op *operation) selectFasterReplica(now time.Duration) *Connection {
+	conn := op.selectReplica(now, false)
+	for pending := range op.iterateAttempts {
+		if conn != nil && slowLatencyFactor*conn.estimateDelay(now) > pending.conn.estimateDelay(now) {
+			return nil
+		}
+	}
+	return conn
 }
 
 // getReadHedgeTime returns when a read that was sent at sentAt is overdue, if no further frame arrives.

@@ -5,8 +5,10 @@ import (
 	"strings"
 	"time"
 
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
+	"bunting.example/wqkv/internal/router/core"
 )
 
 var messageKindNames = map[replica.MessageKind]string{
@@ -30,6 +32,21 @@ func (c *cluster) traceMessages(from, to *node, messages []replica.Message, isLo
 		c.tracef("shard %d %s -> %s %s rpc=%04x term=%d position=%v commit=%d accepted=%t flags=%d boot=%04x recovery=%d bytes=%d %s",
 			m.Shard, from.name, to.name, messageKindNames[m.Kind], uint16(m.RPCID), m.Term, m.Position, m.Commit, m.Accepted, m.Flags,
 			uint16(m.BootID), m.RecoveryIndex, len(m.Payload), fate)
+	}
+}
+
+// traceRequest returns respond with a trace of the result.
+func (l *routerLink) traceRequest(request *command.SessionRequest, sent *operation, respond core.Callback) core.Callback {
+	c := l.router.cluster
+	prefix := fmt.Sprintf("shard %d: router %d to %s: %v %s", request.Shard, l.router.id, l.server.name, sent.command.Kind, sent.command.Key)
+	c.tracef("%s arrives with flags %d", prefix, request.Flags)
+	return func(result *command.Result) {
+		leader := "none"
+		if result.Leader != 0 {
+			leader = c.findNode(result.Leader).name
+		}
+		c.tracef("%s gives %v, leader %s %s", prefix, result.Status, leader, result.Message)
+		respond(result)
 	}
 }
 

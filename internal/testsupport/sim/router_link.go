@@ -118,6 +118,9 @@ func (l *routerLink) receiveRequests(frame []byte) {
 			continue
 		}
 		sent := c.findRoutedOperation(request.Body)
+		if c.trace != nil {
+			respond = l.traceRequest(&request, sent, respond)
+		}
 		if request.Flags&command.SessionRelay != 0 {
 			p.post(func() { p.relay(sent, respond) })
 		} else {

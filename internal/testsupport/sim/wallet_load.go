@@ -29,7 +29,7 @@ func (w *walletLoad) startOperation() {
 	recordCall := func(calls *[]call, status command.Status) {
 		*calls = append(*calls, call{startedAt, c.now, status})
 		if c.now-startedAt > onset.Delay || status != command.StatusOK {
-			c.tracef("shard %d: a call that started %v ago gave %v", c.clusterMap.FindShard(command.HashKey(target.name)), c.now-startedAt, status)
+			c.tracef("shard %d: a call on %s that started %v ago gave %v", c.clusterMap.FindShard(command.HashKey(target.name)), target.name, c.now-startedAt, status)
 		}
 	}
 	startAdd := func() {
