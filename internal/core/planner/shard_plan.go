@@ -27,13 +27,26 @@ func (p *Planner) preparePlan(shard *ShardView, state *shardState) shardPlan {
 		m := p.describeNode(entry.Node, intended)
 		m.votes, m.isEligible, m.isRetained = entry.Votes, state.inputs.eligible.Has(index), shard.Policy.Retained.Has(index)
 		m.ready = state.inputs.ready.Has(index) && m.verdict.State != health.Down
-		if shard.LacksFastQuorum && m.class == classDown && m.verdict.IsSettling() {
-			m.class = classSlow // its frames flow, and every write would wait for the verdict
-		}
 		members = append(members, m)
+	}
+	if shard.LacksFastQuorum {
+		classifySlowMembersAlike(members)
 	}
 	p.memberScratch = members
 	return shardPlan{Planner: p, view: shard, state: state, history: p.histories[shard.ID], intended: intended, members: members}
+}
+
+// classifySlowMembersAlike makes every member that answers late count as slow once one fault is sustained. The verdicts of
+// one onset arrive milliseconds apart, and a change that knew only the first would cost two slow round trips and gain nothing.
+func classifySlowMembersAlike(members []member) {
+	if countMembers(members, func(m *member) bool { return m.isSuspect() && m.verdict.Sustained }) == 0 {
+		return
+	}
+	for index := range members {
+		if m := &members[index]; m.verdict.State == health.Slow || m.verdict.IsSettling() {
+			m.class = classSlow
+		}
+	}
 }
 
 func (s *shardPlan) chooseAction() Action {
