@@ -28,6 +28,8 @@ type OnsetConfig struct {
 	RatePerNode   float64
 	// Spread bounds the random time between the onset and that of each slow node.
 	Spread time.Duration
+	// Noise bounds the random pauses of every node, which take a quarter of its time, as on a busy machine.
+	Noise time.Duration
 	// ProtocolVersion is zero for the latest.
 	ProtocolVersion protocol.Version
 	// HasFixedVotes turns reweighting off.
@@ -63,6 +65,9 @@ func RunOnset(config OnsetConfig) (report OnsetReport, err error) {
 	s.options.Mechanisms.MoveVotes = !config.HasFixedVotes
 	err = c.catchViolation(func() {
 		c.start(s)
+		for _, n := range c.nodes {
+			c.scheduleNoise(n, config.Noise)
+		}
 		c.runFor(2 * time.Second)
 		wallet := c.newWalletLoad(onsetAccountsPerNode * config.NodeCount)
 		faultDuration := time.Duration(config.Seconds) * time.Second
@@ -82,6 +87,19 @@ func RunOnset(config OnsetConfig) (report OnsetReport, err error) {
 		report.summarizeCalls(wallet, onsetAt, config.Seconds)
 	})
 	return report, err
+}
+
+func (c *cluster) scheduleNoise(paused *node, maxPause time.Duration) {
+	if maxPause == 0 {
+		return
+	}
+	c.schedule(c.drawDuration(3*maxPause), func() {
+		paused.pauseCount++
+		c.schedule(c.drawDuration(maxPause), func() {
+			paused.pauseCount--
+			c.scheduleNoise(paused, maxPause)
+		})
+	})
 }
 
 func (c *cluster) delayNode(delayed *node, delaysDisk bool) {

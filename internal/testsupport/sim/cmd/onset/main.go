@@ -34,6 +34,7 @@ func runCommand() error {
 	pflag.IntVar(&config.ShardsPerNode, "shards-per-node", config.ShardsPerNode, "data shards per node")
 	pflag.Float64Var(&config.RatePerNode, "rate-per-node", config.RatePerNode, "operations per second and node")
 	pflag.DurationVar(&config.Spread, "spread", config.Spread, "time within which the nodes turn slow")
+	pflag.DurationVar(&config.Noise, "noise", 0, "longest of the random pauses of every node")
 	pflag.BoolVar(&config.HasFixedVotes, "equal-votes", false, "turn reweighting off")
 	version := pflag.Uint8("protocol-version", 0, "that of the cluster; 0: the latest")
 	seedCount := pflag.Int("count", 5, "seeds of each case")
@@ -41,8 +42,8 @@ func runCommand() error {
 	isTracing := pflag.Bool("trace", false, "run only the first seed, and print its events from the onset")
 	pflag.Parse()
 	config.ProtocolVersion = protocol.Version(*version)
-	if min(*seedCount, *workerCount, config.Seconds, config.ShardsPerNode) < 1 || config.RatePerNode <= 0 || config.Spread < 0 {
-		return errors.New("--count, --workers, --seconds, --shards-per-node and --rate-per-node must be positive, and --spread not negative")
+	if min(*seedCount, *workerCount, config.Seconds, config.ShardsPerNode) < 1 || config.RatePerNode <= 0 || min(config.Spread, config.Noise) < 0 {
+		return errors.New("--count, --workers, --seconds, --shards-per-node and --rate-per-node must be positive, and --spread and --noise not negative")
 	}
 	selected, err := selectCases(pflag.Args())
 	if err != nil {
