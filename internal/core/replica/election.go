@@ -254,6 +254,8 @@ func (r *Replica) countVotes() {
 	case r.isIsolated():
 		// Delayed members grant each other's late pre-votes, and would depose a healthy leader.
 		r.becomeWaitingFollower()
+	case r.awaitsOtherCandidate():
+		r.becomeWaitingFollower()
 	case r.members.isInAnyConfig(r.env.Self):
 		// A replica that knows of its removal only asks, so that it is told to delete its data.
 		r.startElection()

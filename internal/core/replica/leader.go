@@ -120,6 +120,7 @@ func (r *Replica) AdvanceCommit() {
 	}
 	if r.canCommitRequestedChange() {
 		r.log.commitThrough(r.leadership.requestedIndex)
+		r.finishChange() // the queued writes can be proposed only under the new table
 	}
 	r.timeNextCommit()
 }
