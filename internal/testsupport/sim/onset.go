@@ -83,6 +83,13 @@ func RunOnset(config OnsetConfig) (report OnsetReport, err error) {
 			c.schedule(c.drawDuration(config.Spread), func() { c.delayNode(c.findNode(id), config.DelaysDisks) })
 		}
 		report.Faulty = watcher.runFor(faultDuration)
+		for wallet.inFlightCount > 0 {
+			c.runFor(pollInterval)
+		}
+		// Reading every account through slow nodes would take longer than the load.
+		for _, n := range c.nodes {
+			n.sendDelay = 0
+		}
 		wallet.verifyBalances()
 		report.summarizeCalls(wallet, onsetAt, config.Seconds)
 	})
