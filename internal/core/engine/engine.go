@@ -47,6 +47,8 @@ type Engine struct {
 	backlogWriteCount int
 	clock             clusterClock
 
+	// isPlanUrgent is true if a led shard without a fast quorum has had an input since the last planning round.
+	isPlanUrgent bool
 	// isFirstStart is true until a node that started with an empty log has seen a map.
 	isFirstStart  bool
 	shuttingDown  bool
@@ -162,6 +164,8 @@ func (e *Engine) Flush() time.Duration {
 	e.env.Lookups.RunTimers()
 	if ticked {
 		e.tick()
+	} else if e.isPlanUrgent {
+		e.planShards()
 	}
 	if len(e.fastTickShards) > 0 && isDue(&e.fastTickAt, now, fastTickInterval) {
 		e.fastTickShardSet()
@@ -195,7 +199,7 @@ func (e *Engine) tick() {
 	e.env.CreditResendBudget = e.options.MaxIterationWeight
 	e.env.Files.Tick()
 	e.tickShards()
-	if isDue(&e.planAt, now, planInterval) {
+	if isDue(&e.planAt, now, planInterval) || e.isPlanUrgent {
 		e.planShards()
 	}
 	e.maintainLog()

@@ -32,7 +32,7 @@ type planningState struct {
 
 func (e *Engine) queueForPlanning(hosted *hostedShard) {
 	if (!hosted.isLed || hosted.lackedFastQuorum) && hosted.IsLeader() && hosted.LacksFastQuorum() {
-		e.planAt = 0 // its writes wait for a new table
+		e.isPlanUrgent = true // its writes wait for a new table
 	}
 	if hosted.planAt = 0; !hosted.isQueuedForPlanning {
 		hosted.isQueuedForPlanning = true
@@ -70,6 +70,7 @@ func (e *Engine) planShards() {
 		hosted.isQueuedForPlanning = hosted.isLed && hosted.planAt != planner.Never
 		return !hosted.isQueuedForPlanning
 	})
+	e.isPlanUrgent = false
 }
 
 func (e *Engine) reportShardChanges(hosted *hostedShard) {

@@ -63,6 +63,7 @@ func (m *Monitor) applyState(node *nodeState, state State, cause string, now tim
 		history.diskFault = history.diskFault || cause == causeSlowDisk
 		history.faultIgnored = state == Down && (history.faultIgnored || m.isolated || node.link.connectDeadline > 0)
 		verdict.Sustained = now-history.faultStart >= m.config.SustainedAfter
+		verdict.HasSustainedFlush = verdict.HasSlowDisk() && verdict.Flush >= m.config.SustainedAfter
 		if node.tailFault.source != noTailSource && !previous.Sustained {
 			// The verdict outlasts the lateness by seconds, so its duration shows nothing.
 			verdict.Sustained = node.tailFault.isSustained || cause != tailCauses[node.tailFault.source] && now-verdict.Since >= m.config.SustainedAfter
@@ -75,7 +76,8 @@ func (m *Monitor) applyState(node *nodeState, state State, cause string, now tim
 	}
 	verdict.FaultStart, verdict.FollowsShutdown, verdict.ProbationEnd = history.faultStart, history.followsShutdown, history.probation.until
 	verdict.Probation = state == Healthy && (!history.probation.checkEnd(now) || node.declinesPromotion)
-	if state != previous.State || verdict.Sustained != previous.Sustained || verdict.Probation != previous.Probation {
+	hasNewDuration := verdict.Sustained != previous.Sustained || verdict.HasSustainedFlush && !previous.HasSustainedFlush && !verdict.Sustained
+	if state != previous.State || hasNewDuration || verdict.Probation != previous.Probation {
 		m.generation++
 	}
 	node.verdict = verdict

@@ -26,6 +26,8 @@ type Verdict struct {
 	State State
 	// Sustained is true once the node has not been Healthy for Config.SustainedAfter, or stays late without its leaders.
 	Sustained bool
+	// HasSustainedFlush is true while one flush of a slow disk has lasted that long, which precedes Sustained by the time to the verdict.
+	HasSustainedFlush bool
 	// Probation is true for a node that is Healthy again but must not gain votes or leadership yet.
 	Probation bool
 	// ProbationEnd is the earliest time at which Probation ends.

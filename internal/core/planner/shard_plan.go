@@ -39,7 +39,7 @@ func (p *Planner) preparePlan(shard *ShardView, state *shardState) shardPlan {
 // classifySlowMembersAlike makes every member that answers late count as slow once one fault is sustained. The verdicts of
 // one onset arrive milliseconds apart, and a change that knew only the first would cost two slow round trips and gain nothing.
 func classifySlowMembersAlike(members []member) {
-	if countMembers(members, func(m *member) bool { return m.isSuspect() && m.verdict.Sustained }) == 0 {
+	if countMembers(members, func(m *member) bool { return m.isSuspect() && m.verdict.Sustained || m.verdict.HasSustainedFlush }) == 0 {
 		return
 	}
 	for index := range members {

@@ -48,7 +48,7 @@ type progress struct {
 	mayRecoverEarly bool
 
 	sentCommit, acknowledgedCommit uint64
-	// awaitedCommit is the index that the member's reads wait for, or 0.
+	// awaitedCommit is the index that the member's reads or its recovery wait for, or 0.
 	awaitedCommit uint64
 	// retransmitAt is when to send the member an empty append if it still owes a reply.
 	retransmitAt time.Duration
@@ -103,6 +103,10 @@ func (r *Replica) resetIncarnation(member *peer, reply *Message) {
 		r.proposeRecoveryEntry(incarnation{member.node, reply.BootID, reply.LineageID})
 		member.recoveryEntry, r.leadership.broadcastIndex = r.log.last.Index, r.log.last.Index
 		r.leadership.lastRecoveryEntry = member.recoveryEntry
+		if r.LacksFastQuorum() { // the next table waits for this recovery, which must not wait for a tick
+			member.awaitedCommit = member.recoveryEntry
+			r.commitRequests.hasWaiters = true
+		}
 	}
 }
 

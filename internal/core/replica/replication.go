@@ -152,6 +152,7 @@ func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
 		member.window.noteAcknowledgement(r.env.Now, index)
 		member.isLoading = reply.Commit == 0
 		member.nextIndex = max(member.nextIndex, index+1)
+		wasRecoveryPending := member.acknowledgedCommit < member.recoveryEntry
 		member.acknowledgedCommit = max(member.acknowledgedCommit, reply.Commit)
 		if member.state == sendingStateCopy && index >= member.stateCopyIndex {
 			r.NoteStateCopyEnd(from, true) // the reply can precede the end of the send
@@ -164,6 +165,9 @@ func (r *Replica) handleAppendReply(from quorum.NodeID, reply *Message) {
 			member.recoveryEntry = 0
 		} else if reply.Commit >= member.recoveryEntry {
 			member.retransmitAt = 0 // it recovered with the flush that followed this reply's creation
+			if wasRecoveryPending && member.nextIndex > r.log.base.Index && r.LacksFastQuorum() {
+				r.sendAppend(member, 0, true)
+			}
 		}
 		if index >= member.stateCopyIndex && r.countLagBytes(index) <= r.env.RetainedLogBytes+r.env.grantExtension(member.window.extensionBytes) {
 			member.stateCopyIndex, member.catchUp.deliveredCopyCount = 0, 0
