@@ -183,6 +183,14 @@ func (r *Replica) isResponsive(node quorum.NodeID) bool {
 	return member.state == replicating && member.flags == 0 && r.getPolicy().Receivers.Has(index)
 }
 
+// GetLeaderPosition returns the end of a leader's log, which is of its own term, or zero for any other replica.
+func (r *Replica) GetLeaderPosition() Position {
+	if !r.IsLeader() {
+		return Position{}
+	}
+	return r.log.last
+}
+
 // HasCommittedInTerm reports whether the replica leads and has committed an entry of its own term.
 func (r *Replica) HasCommittedInTerm() bool {
 	return r.IsLeader() && r.log.commitIndex >= r.leadership.termStartIndex

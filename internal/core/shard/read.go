@@ -2,6 +2,7 @@ package shard
 
 // The reads of one iteration share a barrier. Once it has passed, the log contains every write that was
 // committed before they arrived, and each read waits only for the last unapplied entry that names its key.
+// A leader's read skips the entries that this leader appended after the read arrived, since those were not committed before.
 
 import (
 	"slices"
@@ -29,6 +30,8 @@ type readBatch struct {
 	isPrefetched bool
 	reads        []request
 	bodies       []byte
+	// leaderPosition is the result of GetLeaderPosition when the last of reads arrived.
+	leaderPosition replica.Position
 }
 
 // waitingRead has passed its barrier, and waits until index is applied.
@@ -67,6 +70,7 @@ func (s *Shard) submitRead(admitted request, body []byte) {
 	}
 	batch := s.readBatches[len(s.readBatches)-1]
 	batch.reads, batch.bodies = append(batch.reads, admitted), append(batch.bodies, body...)
+	batch.leaderPosition = s.replica.GetLeaderPosition()
 }
 
 func (s *Shard) allocateReadBatch(barrier replica.BarrierID) *readBatch {
@@ -88,10 +92,14 @@ func (s *Shard) finishReadBatch(barrier replica.BarrierID, result replica.Barrie
 	if result.Status == replica.BarrierFailed {
 		message = s.describeShortfall(result.Shortfall)
 	}
+	maxIndex := s.replica.GetLog().GetLastIndex()
+	if s.IsLeader() && s.replica.GetLeaderPosition().Term == batch.leaderPosition.Term {
+		maxIndex = batch.leaderPosition.Index
+	}
 	for _, read := range batch.reads {
 		switch result.Status {
 		case replica.BarrierPassed:
-			s.answerOrWait(read, bodies[:read.sizeBytes])
+			s.answerOrWait(read, bodies[:read.sizeBytes], maxIndex)
 		case replica.BarrierBehind:
 			s.redirect(read, result.Ahead)
 		case replica.BarrierFailed:
@@ -104,7 +112,8 @@ func (s *Shard) finishReadBatch(barrier replica.BarrierID, result replica.Barrie
 	}
 }
 
-func (s *Shard) answerOrWait(read request, body []byte) {
+// answerOrWait requires that no entry after maxIndex was committed before read arrived.
+func (s *Shard) answerOrWait(read request, body []byte, maxIndex uint64) {
 	if !s.IsAvailable() { // the state was replaced during the barrier
 		s.redirect(read, s.GetLeader())
 		return
@@ -118,6 +127,7 @@ func (s *Shard) answerOrWait(read request, body []byte) {
 	default:
 		index = s.findLastWrite(read.keyHash)
 	}
+	index = min(index, maxIndex)
 	if index > s.GetAppliedIndex() {
 		s.waitingReads = append(s.waitingReads, waitingRead{read, slices.Clone(body), index})
 	} else {

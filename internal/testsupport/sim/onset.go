@@ -128,9 +128,9 @@ func (r *OnsetReport) summarizeCalls(wallet *walletLoad, onsetAt time.Duration, 
 	for from := onsetAt; from < endAt; from += time.Second {
 		r.WriteP999BySecond = append(r.WriteP999BySecond, findLatencyQuantile(wallet.writes, from, from+time.Second, 0.999))
 	}
+	r.LongestCall = wallet.longestCall
 	r.HealthySecond = onset.FindHealthySecond(r.WriteP999BySecond, r.HealthyWriteP999)
 	for _, finished := range slices.Concat(wallet.reads, wallet.writes) {
-		r.LongestCall = max(r.LongestCall, finished.endedAt-finished.startedAt)
 		if finished.status != command.StatusOK {
 			r.FailedCount++
 		}

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/testsupport/onset"
 )
@@ -9,7 +11,9 @@ import (
 // Those writes are Adds too, so they never conflict.
 type walletLoad struct {
 	*loadGroup
+	// writes include the read that precedes half of them. longestCall is of one read or Add, as the timeout is.
 	reads, writes []call
+	longestCall   time.Duration
 }
 
 // newWalletLoad has two clients, on a machine that no fault affects.
@@ -26,17 +30,12 @@ func (w *walletLoad) startOperation() {
 	c := w.cluster
 	target := pick(c.random, w.accounts...)
 	startedAt := c.now
-	recordCall := func(calls *[]call, status command.Status) {
-		*calls = append(*calls, call{startedAt, c.now, status})
-		if c.now-startedAt > onset.Delay || status != command.StatusOK {
-			c.tracef("shard %d: a call on %s that started %v ago gave %v", c.clusterMap.FindShard(command.HashKey(target.name)), target.name, c.now-startedAt, status)
-		}
-	}
+	recordResult := func(calls *[]call, status command.Status) { *calls = append(*calls, call{startedAt, c.now, status}) }
 	startAdd := func() {
 		add := w.buildAdd(target, 1)
-		w.submit(add, w.timeout, func(result *command.Result) {
-			recordCall(&w.writes, result.Status)
-			if result.Status == command.StatusUnknown {
+		w.submitCall(add, func(status command.Status) {
+			recordResult(&w.writes, status)
+			if status == command.StatusUnknown {
 				w.unknownWrites = append(w.unknownWrites, add)
 			}
 		})
@@ -45,14 +44,28 @@ func (w *walletLoad) startOperation() {
 	case percentile < 10:
 		startAdd()
 	case percentile < 20:
-		w.submit(buildGet(target), w.timeout, func(result *command.Result) {
-			if result.Status == command.StatusOK {
+		w.submitCall(buildGet(target), func(status command.Status) {
+			if status == command.StatusOK {
 				startAdd()
 			} else {
-				recordCall(&w.writes, result.Status)
+				recordResult(&w.writes, status)
 			}
 		})
 	default:
-		w.submit(buildGet(target), w.timeout, func(result *command.Result) { recordCall(&w.reads, result.Status) })
+		w.submitCall(buildGet(target), func(status command.Status) { recordResult(&w.reads, status) })
 	}
+}
+
+func (w *walletLoad) submitCall(sent *loadOperation, onResult func(command.Status)) {
+	c := w.cluster
+	startedAt := c.now
+	w.submit(sent, w.timeout, func(result *command.Result) {
+		duration := c.now - startedAt
+		w.longestCall = max(w.longestCall, duration)
+		if duration > onset.Delay || result.Status != command.StatusOK {
+			shard := c.clusterMap.FindShard(command.HashKey(sent.Key))
+			c.tracef("shard %d: a %v of %s that started %v ago gave %v", shard, sent.Kind, sent.Key, duration, result.Status)
+		}
+		onResult(result.Status)
+	})
 }
