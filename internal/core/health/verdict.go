@@ -66,3 +66,8 @@ func (v Verdict) Describe() string {
 
 // IsOutboundCut reports that a Down node's frames arrive, and show that it does not receive this node's.
 func (v Verdict) IsOutboundCut() bool { return v.Cause == causeNoEcho }
+
+// IsLate reports that a node is Down although its frames arrive and its disk works.
+func (v Verdict) IsLate() bool {
+	return v.State == Down && v.Cause != causeNoFrames && v.Cause != causeDiskFailure
+}

@@ -1,6 +1,6 @@
 package replica
 
-// A follower with a leader decides here where its requests go. A target of 0 means that they
+// A follower decides here where its requests go. A target of 0 means that they
 // should wait, and the caller then repeats the call after each input and FastTick.
 
 import (
@@ -9,18 +9,31 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
-// RouteWrite returns the leader or its successor. isDown means that target is a leader that this node cannot reach, and that no election is imminent.
+// RouteWrite returns the leader, its successor or a candidate. isDown means that target is a leader that this node cannot reach, and that no election is imminent.
 func (r *Replica) RouteWrite(receivedAt time.Duration) (target quorum.NodeID, isDown bool) {
+	if r.leader == 0 {
+		return r.routeToCandidate(), false
+	}
 	switch target = r.routeToLeader(receivedAt); {
 	case target == 0:
 		return 0, false
-	case target != r.leader || !r.env.isDown(target):
+	// While all peers have just turned slow, this node's verdict says nothing about the client's path to the leader.
+	case target != r.leader || !r.env.isDown(target) || r.env.isUnsettled() && r.env.isLate(target):
 		r.verifyLeader()
 		return target, false
 	case r.isCampaignDue() && r.env.Now-receivedAt < QueueTimeout/3:
 		return 0, false
 	}
 	return target, true
+}
+
+// routeToCandidate returns the candidate that has this replica's vote, if all peers have just turned slow.
+// Its first Append would name it two delays later, and a write that waited for that would time out.
+func (r *Replica) routeToCandidate() quorum.NodeID {
+	if r.hasOpenVote() && r.env.isUnsettled() {
+		return r.state.VotedFor
+	}
+	return 0
 }
 
 // RouteRead returns the successor of a stalled leader, for a read that waits for the commit of index. It asks the leader to report that commit.

@@ -15,9 +15,12 @@ func (r *Replica) awaitsLateVotes() bool {
 // awaitsOtherCandidate keeps a voter from campaigning while its fast candidate waits for slow votes.
 // The slow members would grant its pre-votes, and it would depose that candidate just after the election.
 func (r *Replica) awaitsOtherCandidate() bool {
-	votedFor := r.state.VotedFor
-	hasOpenVote := votedFor != 0 && votedFor != r.env.Self && r.leader == 0 && r.env.Now < r.election.voteOpenUntil
-	return hasOpenVote && !r.env.isSuspect(votedFor) && r.LacksFastQuorum()
+	return r.hasOpenVote() && !r.env.isSuspect(r.state.VotedFor) && r.LacksFastQuorum()
+}
+
+// hasOpenVote reports that another member has this replica's vote, and may still win with it.
+func (r *Replica) hasOpenVote() bool {
+	return r.state.VotedFor != 0 && r.state.VotedFor != r.env.Self && r.leader == 0 && r.env.Now < r.election.voteOpenUntil
 }
 
 // encodeEntriesForRefusal returns the Payload of a VoteReply to a candidate whose log ends at last: the entries that are this voter's only objection.

@@ -13,6 +13,8 @@ type Health struct {
 	Down bool
 	// OutboundCut peers are Down because this node's frames do not reach them in time.
 	OutboundCut bool
+	// Late peers are Down although their frames arrive.
+	Late bool
 	// Isolated is set for the local node while all its peers are Down.
 	Isolated bool
 	// Unsettled is set for the local node just after it has lost or regained most peers.
