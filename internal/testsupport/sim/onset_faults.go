@@ -13,10 +13,11 @@ func isOnsetSeed(seed uint64) bool { return seed >= firstExtendedSeed && seed%on
 
 // configureOnset has six replicas, since with an odd count the fast members are too few for any table.
 // The scenario's other faults occur only around the election, which needs members that are not recovering.
-func configureOnset(s *scenario) {
+func (c *cluster) configureOnset(s *scenario) {
+	extraNodeCount := pick(c.random, 0, 2)
 	others := slices.Concat(s.faults, extendedFaults[:2])
 	s.faults = []fault{{"slow leader and voters", func(c *cluster) { c.delayLeaderAndVoters(others) }}}
-	s.nodeCount += 6 - s.settings.ReplicaCount
+	s.nodeCount += 6 - s.settings.ReplicaCount + extraNodeCount
 	s.settings.ReplicaCount = 6
 	s.zoneCount = 3
 	s.options.Mechanisms = engine.DefaultOptions().Mechanisms
@@ -35,7 +36,7 @@ func (c *cluster) delayLeaderAndVoters(others []fault) {
 		return
 	}
 	victims := []*node{leader.node}
-	victimCount := pick(c.random, 3, 3, 3, 4)
+	victimCount := pick(c.random, 3, 3, 3, 4, 5, 6)
 	members := shard.getLastCommitted().config.Table.Members
 	for _, index := range c.random.Perm(len(members)) {
 		if member := c.findNode(members[index].Node); member != leader.node && len(victims) < victimCount {
@@ -43,9 +44,14 @@ func (c *cluster) delayLeaderAndVoters(others []fault) {
 		}
 	}
 	delay := 150*millisecond + c.drawDuration(250*millisecond)
+	spread := pick(c.random, 0, 0, 30*millisecond, 200*millisecond)
 	for _, victim := range victims {
-		victim.sendDelay = delay + c.drawDuration(pick(c.random, 0, 30*millisecond, 100*millisecond))
-		c.scheduleRepairAfter(c.drawDuration(4*delay), func() { victim.sendDelay = 0 })
+		c.schedule(c.drawDuration(spread), func() {
+			if c.isInjecting {
+				victim.sendDelay = delay + c.drawDuration(pick(c.random, 0, 30*millisecond, 100*millisecond))
+				c.scheduleRepairAfter(delay+c.drawDuration(3*delay), func() { victim.sendDelay = 0 })
+			}
+		})
 	}
 	for range c.random.IntN(4) {
 		injectAt := pick(c.random, c.drawDuration(detectionTime+delay), delay+detectionTime-20*millisecond+c.drawDuration(50*millisecond))

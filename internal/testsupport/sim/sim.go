@@ -48,7 +48,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 		} else if isTrustSeed(seed) {
 			configureTrust(&s)
 		} else if isOnsetSeed(seed) {
-			configureOnset(&s)
+			c.configureOnset(&s)
 		}
 		if seed%upgradeSeedInterval == 0 {
 			configureUpgrade(&s)
