@@ -9,6 +9,7 @@ package replica
 //   - A reply counts only for an RPC ID of the current ballot. Only a retried pre-vote keeps earlier IDs.
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -137,13 +138,13 @@ func (r *Replica) startPreVote() {
 	if r.election.attemptCount == 0 {
 		r.election.firstAttemptAt = r.env.Now
 	}
-	isRetry, firstRPCID := r.role == preCandidate, r.election.ballot.firstRPCID
+	var next ballot
+	if r.role == preCandidate {
+		next.firstRPCID = r.election.ballot.firstRPCID
+	}
 	r.becomePreCandidate()
 	r.election.yielded = false
-	r.startBallot(minCampaignRetry, requestedChange{})
-	if isRetry {
-		r.election.ballot.firstRPCID = firstRPCID
-	}
+	r.startBallot(minCampaignRetry, next)
 	r.election.attemptCount++
 	if r.election.attemptCount > maxRetryDoublings {
 		// If this replica was removed long ago, no member of its table may be left to say so.
@@ -162,14 +163,17 @@ func (r *Replica) startElectionWithChange(change requestedChange) {
 		return
 	}
 	r.becomeCandidate()
-	r.startBallot(4*minCampaignRetry, change)
+	r.startBallot(4*minCampaignRetry, ballot{change: change})
 }
 
-func (r *Replica) startBallot(timeout time.Duration, change requestedChange) {
+// startBallot may count the replica's own reply at once, so the ballot and the role can have changed again when it returns.
+func (r *Replica) startBallot(timeout time.Duration, next ballot) {
 	timeout = timeout<<min(r.election.attemptCount, maxRetryDoublings) + 4*r.GetLatency(quorum.Write)
 	r.election.campaignTimer.reset(r.env.Now + timeout + r.env.drawJitter(timeout/2))
-	rpcID := r.env.newRPCID()
-	r.election.ballot = ballot{firstRPCID: rpcID, rpcID: rpcID, startedAt: r.env.Now, change: change}
+	next.rpcID = r.env.newRPCID()
+	next.firstRPCID = cmp.Or(next.firstRPCID, next.rpcID)
+	next.startedAt = r.env.Now
+	r.election.ballot = next
 	r.requestVotes()
 	kind := PreVoteReply
 	if r.role == candidate {
@@ -197,6 +201,12 @@ func (r *Replica) requestVotes() {
 	}
 }
 
+// isReplyToBallot checks the kind too, so that no mistake in the range of IDs can make a pre-vote count as a vote.
+func (r *Replica) isReplyToBallot(reply *Message) bool {
+	matchesRole := r.role == preCandidate && reply.Kind == PreVoteReply || r.role == candidate && reply.Kind == VoteReply
+	return matchesRole && reply.RPCID >= r.election.ballot.firstRPCID && reply.RPCID <= r.election.ballot.rpcID
+}
+
 func (r *Replica) handleVoteReply(from quorum.NodeID, reply *Message) {
 	if reply.BootID == 0 && len(reply.Payload) > 0 {
 		r.replaceEntriesByVoters(reply)
@@ -215,7 +225,7 @@ func (r *Replica) handleVoteReply(from quorum.NodeID, reply *Message) {
 	if index >= 0 && from != r.env.Self {
 		r.noteReply(&r.members.peers[index], quorum.Write, reply)
 	}
-	if r.role != preCandidate && r.role != candidate || reply.RPCID < r.election.ballot.firstRPCID || reply.RPCID > r.election.ballot.rpcID {
+	if !r.isReplyToBallot(reply) {
 		return
 	}
 	if from == r.env.Self {

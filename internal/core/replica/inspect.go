@@ -2,8 +2,8 @@ package replica
 
 // Inspection is the part of a replica's state that the simulator checks after every iteration.
 type Inspection struct {
-	Term                       uint64
-	IsLeader, Recovering, Lost bool
+	Term                                    uint64
+	IsLeader, IsCandidate, Recovering, Lost bool
 	// The entries in (Base, Last] are in memory, and those up to Saved are in a batch.
 	Base, Saved, Committed, Last Position
 	AppliedIndex                 uint64
@@ -12,7 +12,7 @@ type Inspection struct {
 // Inspect is a cheap subset of GetStatus with the positions of the log. It changes nothing.
 func (r *Replica) Inspect() Inspection {
 	return Inspection{
-		Term: r.state.Term, IsLeader: r.IsLeader(), Recovering: r.recovery.recovering, Lost: r.state.Lost,
+		Term: r.state.Term, IsLeader: r.IsLeader(), IsCandidate: r.role == candidate, Recovering: r.recovery.recovering, Lost: r.state.Lost,
 		Base: r.log.base, Saved: r.log.getPosition(r.disk.savedIndex), Committed: r.log.getPosition(r.log.commitIndex), Last: r.log.last,
 		AppliedIndex: r.log.appliedIndex,
 	}

@@ -90,7 +90,7 @@ func (r *Replica) handleUnflushedReply(from quorum.NodeID, reply *Message) {
 	case index < 0 || reply.Term != r.state.Term || reply.RPCID > r.env.LastRPCID:
 	case reply.Kind == AppendReply:
 		r.observeMember(&r.members.peers[index], reply)
-	case reply.Accepted && (r.role == preCandidate || r.role == candidate) && reply.RPCID >= ballot.firstRPCID && reply.RPCID <= ballot.rpcID:
+	case reply.Accepted && r.isReplyToBallot(reply):
 		if ballot.replies.Silent = ballot.replies.Silent.With(index); canBeObserved(reply.Flags) {
 			ballot.replies.Observed = ballot.replies.Observed.With(index)
 		}

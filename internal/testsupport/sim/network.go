@@ -130,6 +130,7 @@ func (c *cluster) deliverFrame(arrived *frame) {
 			sender.post(func() { sender.engine.NoteConnectionReset(receiver.id) })
 		}
 	}
+	receiver.recordVotes(arrived)
 	receiver.frames = append(receiver.frames, arrived)
 	receiver.wake()
 }

@@ -42,7 +42,8 @@ func (p *process) observeReplica(oracle *shardOracle, source *shard.Shard, state
 		}
 		return
 	}
-	if state.IsLeader && (!previous.IsLeader || previous.Term != state.Term) {
+	isNewLeader := state.IsLeader && (!previous.IsLeader || previous.Term != state.Term)
+	if isNewLeader {
 		oracle.recordLeader(state.Term, p)
 		p.countElection(state)
 	}
@@ -54,6 +55,9 @@ func (p *process) observeReplica(oracle *shardOracle, source *shard.Shard, state
 	}
 	last := oracle.findEntry(state.Last)
 	p.replicas[oracle.id].last = last
+	if isNewLeader {
+		p.checkVotes(oracle.id, last)
+	}
 	if previous.last != nil && !isAncestor(previous.last, last) {
 		c.count("uncommitted entries truncated")
 		if previous.last.config != last.config && !isAncestor(oracle.findEntry(previous.last.config.position), last) {

@@ -39,6 +39,7 @@ type process struct {
 	replicas      []observedReplica
 	// commitIndexesAtBoot contains the end of each shard's committed log when the process started.
 	commitIndexesAtBoot []uint64
+	receivedVotes       map[ballotID]nodeSet
 }
 
 type answer struct {
