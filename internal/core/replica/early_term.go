@@ -31,5 +31,7 @@ func (r *Replica) maySkipLatePreVotes() bool {
 	}
 	policy := r.getPolicy()
 	fastVoters := r.members.voters.WithVotes() &^ policy.Suspect
-	return !policy.IsSelfSuspect && fastVoters&^current.replies.Accepted == 0 && !r.members.voters.ReachesThreshold(quorum.Write, fastVoters)
+	// Only another member's reply proves that this node's own frames are not late.
+	hasFastReply := fastVoters&^quorum.Set(0).With(r.members.selfIndex) != 0
+	return !policy.IsSelfSuspect && hasFastReply && fastVoters&^current.replies.Accepted == 0 && r.LacksFastQuorum()
 }
