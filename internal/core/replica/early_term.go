@@ -24,7 +24,8 @@ func (r *Replica) maySkipLatePreVotes() bool {
 	if r.role != preCandidate || r.env.ProtocolVersion < protocol.Version5 || !current.flushed || current.hasPrecedingRival {
 		return false
 	}
-	hasSuspectLeader := r.leader != 0 && r.env.isSuspect(r.leader) && !r.isLeaderRetained()
+	hasSuspectLeader := r.leader != 0 && r.env.isSuspect(r.leader) && !r.isLeaderRetained() ||
+		r.hasOpenVote() && r.env.isDown(r.state.VotedFor) // a candidate that turned slow would win with the late votes
 	// The peers of a node that was isolated return one by one, so the others only seem to be slower.
 	if !hasSuspectLeader || r.election.wasIsolated || !r.env.hasFastPeers() || r.members.selfIndex < 0 || current.replies.Recovering != 0 {
 		return false

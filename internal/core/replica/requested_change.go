@@ -39,7 +39,7 @@ const predecessorWaitDivisor = 8
 
 // planRequestedChange precedes an election that skips the late pre-votes. The accepted ones came from members that are not recovering.
 func (r *Replica) planRequestedChange() requestedChange {
-	if r.env.Planner == nil || r.members.getConfig().isJoint() {
+	if r.env.Planner == nil || r.leader == 0 || r.members.getConfig().isJoint() {
 		return requestedChange{}
 	}
 	var fastVoters []quorum.NodeID
