@@ -63,8 +63,8 @@ func (r *Replica) appendRequestedChange(vote *Message) {
 	}
 	current := r.members.getConfig()
 	requested, err := decodeConfig(vote.Payload)
-	// The candidate must have planned for the current table, and be able to take the entries after its own.
-	if err != nil || !requested.Table.HasSameMembers(current.Table) || vote.Position.Index < current.position.Index || !r.canExtendCandidateLog(vote.Position) {
+	// If the candidate can take the entries after its own, none of them is a table, so it has planned for the current one.
+	if err != nil || !requested.Table.HasSameMembers(current.Table) || !r.canExtendCandidateLog(vote.Position) {
 		return
 	}
 	requested.Table.Epoch = current.Table.Epoch + 1
