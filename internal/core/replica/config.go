@@ -138,7 +138,9 @@ func (r *Replica) checkVoters(table, current quorum.Table) error {
 
 // finishChange appends the final entry once the joint one is committed, also for a change that an earlier leader began.
 func (r *Replica) finishChange() {
-	if config := r.members.getConfig(); config.isJoint() && r.log.commitIndex >= max(config.position.Index, cmp.Or(r.leadership.requestedIndex, r.leadership.termStartIndex)) {
+	config := r.members.getConfig()
+	firstCommitIndex := cmp.Or(r.leadership.requestedIndex, r.leadership.termStartIndex)
+	if config.isJoint() && r.log.commitIndex >= max(config.position.Index, firstCommitIndex) {
 		r.proposeConfig(Config{Table: config.Table, Reason: config.Reason, Manual: config.Manual})
 	}
 }

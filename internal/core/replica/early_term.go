@@ -24,10 +24,8 @@ func (r *Replica) maySkipLatePreVotes() bool {
 	if r.role != preCandidate || r.env.ProtocolVersion < protocol.Version5 || !current.flushed || current.hasPrecedingRival {
 		return false
 	}
-	hasSuspectLeader := r.leader != 0 && r.env.isSuspect(r.leader) && !r.isLeaderRetained() ||
-		r.hasOpenVote() && r.env.isDown(r.state.VotedFor) // a candidate that turned slow would win with the late votes
 	// The peers of a node that was isolated return one by one, so the others only seem to be slower.
-	if !hasSuspectLeader || r.election.wasIsolated || !r.env.hasFastPeers() || r.members.selfIndex < 0 || current.replies.Recovering != 0 {
+	if !r.replacesSlowLeader() || r.election.wasIsolated || !r.env.hasFastPeers() || r.members.selfIndex < 0 || current.replies.Recovering != 0 {
 		return false
 	}
 	policy := r.getPolicy()
@@ -35,4 +33,12 @@ func (r *Replica) maySkipLatePreVotes() bool {
 	// Only another member's reply proves that this node's own frames are not late.
 	hasFastReply := fastVoters&^quorum.Set(0).With(r.members.selfIndex) != 0
 	return !policy.IsSelfSuspect && hasFastReply && fastVoters&^current.replies.Accepted == 0 && r.LacksFastQuorum()
+}
+
+// replacesSlowLeader also covers a candidate that has turned slow, since it would win with the late votes.
+func (r *Replica) replacesSlowLeader() bool {
+	if r.leader != 0 {
+		return r.env.isSuspect(r.leader) && !r.isLeaderRetained()
+	}
+	return r.hasOpenVote() && r.env.isDown(r.state.VotedFor)
 }

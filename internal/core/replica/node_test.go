@@ -70,7 +70,7 @@ func (n *node) GetHealth(peer quorum.NodeID) shardpolicy.Health {
 		return shardpolicy.Health{HasFastPeers: len(n.lateNodes) > 0, Unsettled: n.isUnsettled}
 	}
 	down := !n.cluster.nodes[peer].isRunning() || n.cluster.IsCut[n.id][peer] || slices.Contains(n.lateNodes, peer)
-	return shardpolicy.Health{Down: down, Suspect: down, Rank: [2]int{int(peer), int(peer)}}
+	return shardpolicy.Health{Down: down, Suspect: down, Late: slices.Contains(n.lateNodes, peer), Rank: [2]int{int(peer), int(peer)}}
 }
 
 func (n *node) StartStateCopy(source *shard.Shard, to quorum.NodeID, message *replica.Message) bool {

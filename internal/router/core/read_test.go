@@ -86,3 +86,38 @@ func TestHedgesAreBudgeted(t *testing.T) {
 		}
 	}
 }
+
+// The reads of a shard that waited for a quorum have made its fast members degraded too.
+func TestStalledReadLeavesForAFarFasterDegradedReplica(t *testing.T) {
+	f := newFixture(t)
+	for _, link := range f.links {
+		link.answer = func(*command.SessionRequest) *command.Result { return nil }
+	}
+	f.links[0].latency = 10 * time.Second
+	read := f.submitRequest(buildGet(), Options{Timeout: 5 * time.Second})
+	for _, link := range f.links[1:] {
+		link.answer = answerWith(command.Result{Status: command.StatusNotFound})
+		link.conn.state.Store(uint32(degraded))
+		link.conn.slowUntil = f.now + time.Minute
+	}
+	f.runFor(stalledReadDelay + 50*time.Millisecond)
+	f.expectResult(read, command.StatusNotFound, command.RefusalNone)
+}
+
+func TestFirstReadGoesToTheLeaderWhenAllReplicasFallSilent(t *testing.T) {
+	for silence, expectedCount := range map[time.Duration]int{300 * time.Millisecond: 1, 2 * time.Second: 0} {
+		f := newFixture(t)
+		for _, link := range f.links {
+			link.latency = 10 * time.Second
+			link.conn.sendPing(f.now)
+		}
+		f.submitRequest(buildGet(), Options{Timeout: silence}) // keeps the ticks frequent
+		f.runFor(silence)
+		initialCount := f.links[0].requestCount
+		f.submitRequest(buildGet(), Options{Timeout: time.Second})
+		f.runFor(10 * time.Millisecond)
+		if count := f.links[0].requestCount - initialCount; count != expectedCount {
+			t.Errorf("after %v of silence the leader got %d reads, expected %d", silence, count, expectedCount)
+		}
+	}
+}

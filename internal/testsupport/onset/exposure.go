@@ -9,7 +9,8 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
-// A shard without a fast quorum needs two slow hops, for an election and a commit, and three if a replica must move.
+// The floor allows a shard without a fast quorum two slow hops, for an election and a commit, and three if a replica must move.
+// A slow leader that still answers saves one of the two, so a result can be below it.
 const (
 	detectionTime   = 50 * time.Millisecond
 	blockedDuration = detectionTime + 2*Delay

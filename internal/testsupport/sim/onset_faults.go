@@ -7,9 +7,15 @@ import (
 	"bunting.example/wqkv/internal/core/engine"
 )
 
-const onsetSeedInterval = 10
+const (
+	onsetSeedInterval        = 10
+	onsetSeedOffset          = 9
+	requestedChangeCountName = "joint entry committed by the next term's leader"
+)
 
-func isOnsetSeed(seed uint64) bool { return seed >= firstExtendedSeed && seed%onsetSeedInterval == 9 }
+func isOnsetSeed(seed uint64) bool {
+	return seed >= firstExtendedSeed && seed%onsetSeedInterval == onsetSeedOffset
+}
 
 // configureOnset has six replicas, since with an odd count the fast members are too few for any table.
 // The scenario's other faults occur only around the election, which needs members that are not recovering.

@@ -155,7 +155,7 @@ func (o *shardOracle) recordCommit(observed *process, state *shard.Inspection) {
 	}
 	isRequestedChange := top.config.position == top.position && len(top.config.Old.Members) > 0 && o.leaders[top.position.Term+1] == observed
 	if isRequestedChange {
-		o.cluster.count("joint entry committed by the next term's leader")
+		o.cluster.count(requestedChangeCountName)
 	} else if o.leaders[top.position.Term] != observed {
 		failf("shard %d: %s was the first to commit position %v, but did not lead that term", o.id, observed.name, top.position)
 	}

@@ -75,7 +75,6 @@ func (c *cluster) sumTerms() (sum uint64) {
 	return sum
 }
 
-// checkCellWideOnset tolerates 1% of failed calls: a read that waits for a write takes 4 s of its 5 s even in the steady state.
 func (c *cluster) checkCellWideOnset(slowCount int) {
 	s := buildProductionScenario(9, 6, 24)
 	s.zoneCount, s.isOracleOff = 3, true
@@ -96,8 +95,8 @@ func (c *cluster) checkCellWideOnset(slowCount int) {
 			failedCount++
 		}
 	}
-	if sum := c.sumTerms(); sum != expectedSum || 100*failedCount > len(group.calls) {
-		failf("%d of %d calls failed and the sum of the terms is %d, expected at most 1%% and %d", failedCount, len(group.calls), sum, expectedSum)
+	if sum := c.sumTerms(); sum != expectedSum || failedCount > 0 {
+		failf("%d of %d calls failed and the sum of the terms is %d, expected 0 and %d", failedCount, len(group.calls), sum, expectedSum)
 	}
 	group.verifyBalances()
 }

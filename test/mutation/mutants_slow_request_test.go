@@ -1,0 +1,21 @@
+package mutation
+
+func init() {
+	mutants = append(mutants, []mutant{
+		{
+			name: "onset_read_is_refused_early", file: "core/replica/read_barrier.go",
+			original: " && !r.env.isUnsettled()", replacement: "",
+			testPackage: "core/replica", testName: "TestReadThatStartsAsPeersFallSilentGetsItsWholeRound",
+		},
+		{
+			name: "leader_read_waits_for_later_write", file: "core/shard/read.go",
+			original: "index = min(index, maxIndex)", replacement: "",
+			testPackage: "core/replica", testName: "TestLeadersReadDoesNotWaitForALaterWrite",
+		},
+		{
+			name: "read_from_before_leadership_skips_writes", file: "core/shard/read.go",
+			original: " && s.replica.GetLeaderPosition().Term == batch.leaderPosition.Term", replacement: "",
+			testPackage: "core/replica", testName: "TestReadFromBeforeTheLeadershipWaitsForEveryWrite",
+		},
+	}...)
+}
