@@ -66,6 +66,7 @@ func TestWinnerLeadsWithoutItsPredecessor(t *testing.T) {
 // Node 1 is the only member of the old quorum {1, 4, 5} that knows of the change.
 func TestRequestedJointEntrySurvivesThePredecessorsCrash(t *testing.T) {
 	c := startCluster(t, majorityTable)
+	c.nodes[1].timersStopped = true // a tick would save the log too
 	held := c.requestFastPairTable()
 	held.deliverHop()
 	c.Put(2, "new")
@@ -73,6 +74,7 @@ func TestRequestedJointEntrySurvivesThePredecessorsCrash(t *testing.T) {
 	held.remove()
 	c.crash(1)
 	c.start(1)
+	c.nodes[1].timersStopped = false
 	c.expectNoLeader(3*recoveryTimeout, 1, 4, 5)
 }
 

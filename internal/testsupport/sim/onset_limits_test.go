@@ -19,6 +19,9 @@ func runSmallOnsets(t *testing.T, name string, configure func(*OnsetConfig), max
 			if err != nil {
 				t.Fatal(err)
 			}
+			if p999 := report.WriteP999BySecond[0]; config.MaxWriteP999 != 0 && p999 > config.MaxWriteP999 {
+				t.Errorf("write p99.9 in the first second is %v, expected at most %v", p999, config.MaxWriteP999)
+			}
 			if report.LongestCall > maxLongestCall || report.FailedCount > 0 {
 				t.Errorf("the longest call took %v and %d calls failed, expected at most %v and 0", report.LongestCall, report.FailedCount, maxLongestCall)
 			}
