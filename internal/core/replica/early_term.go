@@ -38,7 +38,7 @@ func (r *Replica) maySkipLatePreVotes() bool {
 // replacesSlowLeader also covers a candidate that has turned slow, since it would win with the late votes.
 func (r *Replica) replacesSlowLeader() bool {
 	if r.leader != 0 {
-		return r.env.isSuspect(r.leader) && !r.isLeaderRetained()
+		return r.isTooSlowToLead(r.leader)
 	}
 	return r.hasOpenVote() && r.env.isDown(r.state.VotedFor)
 }

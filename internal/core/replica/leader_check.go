@@ -20,12 +20,16 @@ func (r *Replica) acceptsCandidate(node quorum.NodeID) bool {
 		return !r.IsLeader()
 	}
 	// After an isolation every peer counts as stalled, so a stall is no evidence against the leader.
-	return r.env.prefersToLeader(node, r.leader, r.isCampaignDue() && !r.election.wasIsolated) && !r.isLeaderRetained()
+	return r.env.prefersToLeader(node, r.leader, r.isCampaignDue() && !r.election.wasIsolated) && !r.isRetained(r.leader)
 }
 
-func (r *Replica) isLeaderRetained() bool {
-	index := r.members.findIndex(r.leader)
+func (r *Replica) isRetained(node quorum.NodeID) bool {
+	index := r.members.findIndex(node)
 	return index >= 0 && r.getPolicy().Retained.Has(index)
+}
+
+func (r *Replica) isTooSlowToLead(node quorum.NodeID) bool {
+	return r.env.isSuspect(node) && !r.isRetained(node)
 }
 
 // checkLeader starts or cancels the election timer to match the leader's health.

@@ -15,7 +15,7 @@ func (r *Replica) awaitsLateVotes() bool {
 // awaitsOtherCandidate keeps a voter from campaigning while its fast candidate waits for slow votes.
 // The slow members would grant its pre-votes, and it would depose that candidate just after the election.
 func (r *Replica) awaitsOtherCandidate() bool {
-	return r.hasOpenVote() && !r.env.isSuspect(r.state.VotedFor) && r.LacksFastQuorum()
+	return r.hasOpenVote() && !r.isTooSlowToLead(r.state.VotedFor) && r.LacksFastQuorum()
 }
 
 // hasOpenVote reports that another member has this replica's vote, and may still win with it.
