@@ -38,6 +38,7 @@ type Case struct {
 // ListCases returns all cases.
 func ListCases() []Case {
 	cases := []Case{
+		{Name: "onset-0-of-9", Description: "no slow node, as a control", NodeCount: 9, MaxHealthySecond: 1},
 		{Name: "onset-1-of-9", Description: "one of nine nodes at 800 ms", NodeCount: 9, SlowCount: 1, MaxHealthySecond: 2},
 		{
 			Name: "onset-3-of-9", Description: "one node per zone at 800 ms, at once", NodeCount: 9, SlowCount: 3,
@@ -73,7 +74,7 @@ func ListCases() []Case {
 
 // SelectSlowNodes returns the same nodes for every map with the same placement.
 func (c *Case) SelectSlowNodes(clusterMap *placement.Map) []quorum.NodeID {
-	if c.Draw == 0 {
+	if c.Draw == 0 && c.SlowCount > 0 {
 		return selectWorstNodes(clusterMap, c.SlowCount)
 	}
 	var selected []quorum.NodeID

@@ -30,6 +30,8 @@ type OnsetConfig struct {
 	Spread time.Duration
 	// Noise bounds the random pauses of every node, which take a quarter of its time, as on a busy machine.
 	Noise time.Duration
+	// StallRate is the number of long pauses per second in the whole cluster, from the onset on.
+	StallRate float64
 	// ProtocolVersion is zero for the latest.
 	ProtocolVersion protocol.Version
 	// HasFixedVotes turns reweighting off.
@@ -82,6 +84,9 @@ func RunOnset(config OnsetConfig) (report OnsetReport, err error) {
 		for _, id := range slowNodes {
 			c.schedule(c.drawDuration(config.Spread), func() { c.delayNode(c.findNode(id), config.DelaysDisks) })
 		}
+		if config.StallRate > 0 {
+			c.startPoissonProcess(config.StallRate, faultDuration, c.stallRandomNode)
+		}
 		report.Faulty = watcher.runFor(faultDuration)
 		for wallet.inFlightCount > 0 {
 			c.runFor(pollInterval)
@@ -107,6 +112,14 @@ func (c *cluster) scheduleNoise(paused *node, maxPause time.Duration) {
 			c.scheduleNoise(paused, maxPause)
 		})
 	})
+}
+
+// stallRandomNode pauses a node for 50 to 800 ms, and as often for 50 to 100 as for 400 to 800.
+func (c *cluster) stallRandomNode() {
+	stalled := pick(c.random, c.nodes...)
+	minPause := 50 * millisecond << c.random.IntN(4)
+	stalled.pauseCount++
+	c.schedule(minPause+c.drawDuration(minPause), func() { stalled.pauseCount-- })
 }
 
 func (c *cluster) delayNode(delayed *node, delaysDisk bool) {

@@ -35,6 +35,8 @@ func runCommand() error {
 	pflag.Float64Var(&config.RatePerNode, "rate-per-node", config.RatePerNode, "operations per second and node")
 	pflag.DurationVar(&config.Spread, "spread", config.Spread, "time within which the nodes turn slow")
 	pflag.DurationVar(&config.Noise, "noise", 0, "longest of the random pauses of every node")
+	pflag.Float64Var(&config.StallRate, "stall-rate", 0, "pauses of 50 to 800 ms per second in the whole cluster")
+	nodeCount := pflag.Int("nodes", 0, "size of the cluster in onset-0-of-9; 0: nine")
 	pflag.BoolVar(&config.HasFixedVotes, "equal-votes", false, "turn reweighting off")
 	version := pflag.Uint8("protocol-version", 0, "that of the cluster; 0: the latest")
 	seedCount := pflag.Int("count", 5, "seeds of each case")
@@ -57,8 +59,11 @@ func runCommand() error {
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	defer table.Flush()
-	fmt.Fprintln(table, "CASE\tBLOCKED\tMOVE\tWRITE P99.9, SECOND 1\tLONGEST CALL\tHEALTHY FROM SECOND\tFAILED\tELECTIONS\tHEALTHY P99\tP99\tP99.9\tFLOOR")
+	fmt.Fprintln(table, "CASE\tBLOCKED\tMOVE\tWRITE P99.9, SECOND 1\tLONGEST CALL\tHEALTHY FROM SECOND\tFAILED\tELECTIONS\tVOTE CHANGES\tHEALTHY P99\tP99\tP99.9\tFLOOR")
 	for _, config.Case = range selected {
+		if config.SlowCount == 0 {
+			config.NodeCount = max(config.NodeCount, *nodeCount)
+		}
 		reports, err := runSeeds(config, *seedCount, *workerCount)
 		if err != nil {
 			return err
@@ -120,12 +125,13 @@ func formatRow(name string, reports []sim.OnsetReport) string {
 		failedCount += report.FailedCount
 	}
 	exposure := reports[0].Exposure
-	return fmt.Sprintf("%s\t%.1f%%\t%.1f%%\t%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s\t%d", name, 100*exposure.BlockedShare, 100*exposure.MoveShare,
+	return fmt.Sprintf("%s\t%.1f%%\t%.1f%%\t%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s\t%s\t%d", name, 100*exposure.BlockedShare, 100*exposure.MoveShare,
 		formatLatency(func(r *sim.OnsetReport) time.Duration { return r.WriteP999BySecond[0] }),
 		formatLatency(func(r *sim.OnsetReport) time.Duration { return r.LongestCall }),
 		formatCount(func(r *sim.OnsetReport) int { return r.HealthySecond }),
 		failedCount,
 		formatCount(func(r *sim.OnsetReport) int { return r.Faulty.Elections }),
+		formatCount(func(r *sim.OnsetReport) int { return r.Faulty.VoteChanges }),
 		formatLatency(func(r *sim.OnsetReport) time.Duration { return r.HealthyWriteP99 }),
 		formatLatency(func(r *sim.OnsetReport) time.Duration { return r.WriteP99 }),
 		formatLatency(func(r *sim.OnsetReport) time.Duration { return r.WriteP999 }),
