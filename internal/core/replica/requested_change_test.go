@@ -67,15 +67,13 @@ func TestWinnerLeadsWithoutItsPredecessor(t *testing.T) {
 func TestRequestedJointEntrySurvivesThePredecessorsCrash(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	c.nodes[1].timersStopped = true // a tick would save the log too
-	held := c.requestFastPairTable()
-	held.deliverHop()
+	c.requestFastPairTable().deliverHop()
 	c.Put(2, "new")
-	c.Partition(2, 3)
-	held.remove()
 	c.crash(1)
 	c.start(1)
-	c.nodes[1].timersStopped = false
-	c.expectNoLeader(3*recoveryTimeout, 1, 4, 5)
+	if status := c.getStatus(1); !slices.Equal(status.Table.Members, fastPairTable.Members) {
+		t.Errorf("node 1 restarts with the table %+v, expected %+v", status.Table, fastPairTable)
+	}
 }
 
 // The joint entry reaches only nodes 1 and 2, so nodes 3, 4 and 5 may replace it.
