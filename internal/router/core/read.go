@@ -90,12 +90,7 @@ func (op *operation) selectFirstReplica(now time.Duration, acceptDegraded bool) 
 	if conn != nil && preferred != op.refusedBy && (acceptDegraded || op.waitsForTurn && conn.getHealth() != unresponsive || conn.getHealth() == healthy) {
 		return conn
 	}
-	target := op.selectReadReplica(now, false)
-	// If all replicas have just fallen silent, their answers may only be late. The leader's needs the fewest of their delays.
-	if target == nil && conn != nil && op.sendCount == 0 && conn.getSilence(now) < maxFirstReadSilence {
-		return conn
-	}
-	return target
+	return op.selectReadReplica(now, false)
 }
 
 // selectReadReplica is selectReplica, but tries the successor first: its log is current, and it can settle a key without the leader.

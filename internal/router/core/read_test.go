@@ -103,21 +103,3 @@ func TestStalledReadLeavesForAFarFasterDegradedReplica(t *testing.T) {
 	f.runFor(stalledReadDelay + 50*time.Millisecond)
 	f.expectResult(read, command.StatusNotFound, command.RefusalNone)
 }
-
-func TestFirstReadGoesToTheLeaderWhenAllReplicasFallSilent(t *testing.T) {
-	for silence, expectedCount := range map[time.Duration]int{300 * time.Millisecond: 1, 2 * time.Second: 0} {
-		f := newFixture(t)
-		for _, link := range f.links {
-			link.latency = 10 * time.Second
-			link.conn.sendPing(f.now)
-		}
-		f.submitRequest(buildGet(), Options{Timeout: silence}) // keeps the ticks frequent
-		f.runFor(silence)
-		initialCount := f.links[0].requestCount
-		f.submitRequest(buildGet(), Options{Timeout: time.Second})
-		f.runFor(10 * time.Millisecond)
-		if count := f.links[0].requestCount - initialCount; count != expectedCount {
-			t.Errorf("after %v of silence the leader got %d reads, expected %d", silence, count, expectedCount)
-		}
-	}
-}
