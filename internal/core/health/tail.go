@@ -16,6 +16,8 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
 // tailSource is a source of lateness. A stall also makes frames and flushes late, so the order is the order of blame.
@@ -100,6 +102,18 @@ func (m *Monitor) judgeOwnTail() {
 	if m.self.tailFault, m.tail.faultIntervals = next, m.tail.faultIntervals+1; next.source == noTailSource {
 		m.tail.faultIntervals = 0
 	}
+}
+
+// HasRepeatedStalls reports that node has just stalled at least twice for maxExcess, and far more often than its peers.
+// That is too little evidence for a verdict, and enough not to give it more work.
+func (m *Monitor) HasRepeatedStalls(node quorum.NodeID) bool {
+	const level, minShare = 4, 1.5 / shortWindow
+	state := m.byID[node]
+	if state == nil {
+		return false
+	}
+	share := float64(state.lateShares[sourceStalls][level]) / math.MaxUint8
+	return share >= minShare && share > referenceOdds*m.findReferenceShare(sourceStalls, level)
 }
 
 // countTrimmed returns how many of count links or peers are disregarded as the worst: they may be the faulty ones.

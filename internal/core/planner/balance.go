@@ -74,9 +74,17 @@ func (p *Planner) findAvoided(inputs *shardpolicy.Inputs) (avoided quorum.Set) {
 	if workRate < minPressure {
 		return 0
 	}
+	// Beside the leader or a faulty node all members may be too weak, and the strongest of them must still come first.
+	alternatives := make([]quorum.NodeID, 0, shardpolicy.MaxMembers)
+	for index, node := range inputs.Voters.Nodes {
+		isLeader := node == p.self && p.shards[inputs.Shard] != nil
+		if !isLeader && !inputs.Health[index].Suspect {
+			alternatives = append(alternatives, node)
+		}
+	}
 	nearest := unreachableLatency
 	for index, node := range inputs.Voters.Nodes {
-		if slices.ContainsFunc(inputs.Voters.Nodes, func(other quorum.NodeID) bool { return p.isTooWeak(node, other, workRate) }) {
+		if slices.ContainsFunc(alternatives, func(other quorum.NodeID) bool { return p.isTooWeak(node, other, workRate) }) {
 			if avoided = avoided.With(index); node != p.self {
 				nearest = min(nearest, inputs.Health[index].RoundTrip)
 			}
@@ -110,6 +118,10 @@ func (s *shardPlan) planLoadHandover() Action {
 		target := s.describeLoad(m.id)
 		helps := target.capacity >= strongerFactor*own.capacity || own.busyPercent >= minBusyPercent && target.busyPercent < saturatedPercent
 		if m == self || target.capacity == 0 || !helps || m.votes == 0 || !s.isFitForLoad(m) || !m.ready || !m.isEligible || !leaveTolerance.acceptsLatency(m.latency, self.latency) {
+			continue
+		}
+		// A node that has lost its shards to takeovers has the most room, and would lose this one at its next stall.
+		if s.monitor.HasRepeatedStalls(m.id) {
 			continue
 		}
 		if pressure := target.computePressure(s.state.workRate); pressure < bestPressure {
