@@ -37,6 +37,7 @@ var tailScenarios = []scenario{
 	{name: "zone-one-way", description: "what one of three zones sends to another delayed by 200 ms", measure: measureOneWayDelay, nodeCount: 9, zoneCount: 3},
 	{name: "zone-distant", description: "one of three zones 25 ms away from the start", measure: measureDistantZone, nodeCount: 9, zoneCount: 3},
 	{name: "zone-slow-node", description: "one node at 800 ms in three zones", measure: measureTail(injectFault(delayOutbound(grayDelay, victim))), nodeCount: 9, zoneCount: 3},
+	{name: "slow-client-path", description: "one node at 800 ms to clients only, among zones 30 ms apart", measure: measureSlowClientPath, nodeCount: 9, zoneCount: 3},
 	{name: "slow-pair", description: "two nodes at 800 ms to all but each other", measure: measureSlowPair},
 	{name: "slow-then-kill", description: "one node at 800 ms, then a minority of the others killed; one spare node", measure: measureSlowThenKill, hasOneSpare: true},
 	{name: "hot-transfer", description: "5,000 transfers/s to one merchant, reweighted every 100 ms, then its leader stalls", measure: measureHotTransfer},

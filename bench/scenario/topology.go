@@ -5,6 +5,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 )
 
 // avoidanceSeconds is the time in which writes must avoid a slow link.
@@ -32,6 +34,25 @@ func measureOneWayDelay(r *run) error {
 	senders, _ := r.splitNodes("z1")
 	receivers, _ := r.splitNodes("z2")
 	t, err := r.runTail(r.selectSeconds(10, 30), injectFault(delayLinks(200*time.Millisecond, senders, receivers)))
+	if err != nil {
+		return err
+	}
+	steady := printInterval("steady", t.wallet, t.onsetSecond+1+avoidanceSeconds, t.lastSecond)
+	checkRatio("write p99 after 3 s", steady.Write.P99Ms, 2, t.healthy.Write.P99Ms)
+	checkRatio("read p99 after 3 s", steady.Read.P99Ms, 2, t.healthy.Read.P99Ms)
+	return nil
+}
+
+// measureSlowClientPath delays what one node sends to clients. The exemption of its peers also removes its half of their distance.
+func measureSlowClientPath(r *run) error {
+	const roundTrip = 30 * time.Millisecond
+	distances := joinFaults(r.separateNodes(roundTrip, "z1"), r.separateNodes(roundTrip, "z2"))
+	if err := r.setFault(distances); err != nil {
+		return err
+	}
+	_, peers := r.splitNodes(victim)
+	exemptPeers := modifyFault(func(request *wqkvv1.SetFaultRequest) { request.ExemptPeers = peers }, victim)
+	t, err := r.runTail(r.selectSeconds(10, 30), injectFault(joinFaults(distances, delayOutbound(grayDelay, victim), exemptPeers)))
 	if err != nil {
 		return err
 	}

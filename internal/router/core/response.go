@@ -90,6 +90,7 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 		switch answered.role {
 		case roleRelay:
 			shardRoute.nextRelayAt = 0
+			shardRoute.leader.relayPath.addSample(conn.session, now-answered.sentAt)
 		case roleDetour:
 			shardRoute.detour.answeredAt = now
 		}

@@ -25,6 +25,7 @@ type Session struct {
 	denial atomic.Pointer[denial]
 	// unreachableSince is zero while the node answers.
 	unreachableSince atomicDuration
+	relayPath        relayPath
 }
 
 // GetSession returns the session of the node id, which it creates if necessary.

@@ -101,6 +101,10 @@ const (
 	// relayDelay exceeds the time in which followers replace a failed leader: one
 	// that they still name after it is unreachable only from here.
 	relayDelay = 400 * time.Millisecond
+	// A degraded leader's relays are probed at an eighth of the age of its fault, up to maxPathProbeInterval.
+	maxPathProbeInterval = 5 * time.Second
+	// leaderConfirmationInterval bounds the time for which writes are relayed around a leader that has been replaced.
+	leaderConfirmationInterval = time.Second
 	// maxDiscoverySilence is how recently a node must have sent a frame to receive a
 	// discovery attempt or a relay. A write sent into a partition could only end as unknown.
 	maxDiscoverySilence = 250 * time.Millisecond

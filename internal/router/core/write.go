@@ -29,6 +29,11 @@ func (p *partition) advanceReplicaAttempts(op *operation, now time.Duration) tim
 
 	conn := leader.getConnection(now)
 	isReachable := conn != nil && conn.getHealth() != unresponsive
+	if isReachable && op.canRelay && conn.getHealth() == degraded {
+		if relayedUntil := p.advanceOnSlowPath(op, conn, now); relayedUntil != 0 {
+			return relayedUntil
+		}
+	}
 	if isReachable {
 		index := op.findAttempt(conn)
 		// A refusal by another node says nothing about this leader.
