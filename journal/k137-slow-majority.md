@@ -72,7 +72,7 @@ On real processes, with 14,000 operations on a busy host, dedad21 failed 454, 85
 
 **Tried and left out.** One unpaced resend after a refusal that took over 600 ms halved the few remaining failures, and would add a request per operation to real outages.
 
-**Open.** Some operations from the first second and a half still time out. At this delay a write takes 2.4 s, and a read behind a write 4 s, so one redirect or paced resend uses up the 5 s.
+**Open then, and [closed since](slow-onset.md#nearly-all-nodes-slow-again) for 800 ms.** Some operations from the first second and a half still timed out. At this delay a write takes 2.4 s, and a read behind a write 4 s, so one redirect or paced resend uses up the 5 s.
 With a delay above 1 s, leaders step down before the first late frame arrives, as before.
 
 **Cost.** A read that is in flight when its replica is cut off is refused there after 1 s instead of 300 ms. A single fast node among slow ones does not collect the busy shards' leaderships.

@@ -1,12 +1,12 @@
-# The slow onset in two slow hops
+# The slow onset in one slow hop
 
-**Reverted, and kept in the history.** No speed work may be active while a known wrong answer is open. Commit `87c2dec` reverts the 13 commits from `1d5818e` to `cb80c42`; `git revert 87c2dec` resumes the work.
-The cases and their two runners remain in the product. This rebuilds the design of [slow-quorums.md](slow-quorums.md), whose code was lost, and goes beyond it for missing entries and slow disks.
+This rebuilds the design of [slow-quorums.md](slow-quorums.md), whose code was lost, and goes beyond it. Steps 1 to 10 came first, as the commits from `1d5818e` to `cb80c42`, and were reverted while a wrong answer was open.
+**They contained one too**, [found later](#two-leaders-in-one-term). [The second part](#second-part-one-hop) halves the onset again. [protocol.md](../docs/protocol.md#shards-without-a-fast-quorum) has the rules and their arguments.
 
 ## Problem
 
 Three of nine nodes are delayed by 800 ms at once, and a third of the shards lose their fast quorum. Write p99.9 was about 4 s, because a pre-vote, a vote, the term's first entry and the joint entry each took one slow hop.
-The floor is two hops, an election and a commit: 1.65 s with 50 ms of detection, or 2.45 s if a replica must move.
+The floor seemed to be two hops, an election and a commit: 1.65 s with 50 ms of detection, or 2.45 s if a replica must move.
 
 The tools hid this. `wqkv fault A B C` delayed one node after another, so votes moved in between. It now sends the requests concurrently, and the forwarding endpoint's own last, since that fault would delay the others.
 [Package onset](../internal/testsupport/onset/onset.go) fixes the slow nodes for `bench/scenario` and the simulator. Before any change, the two agreed: 3,998 ms on processes, and a median of 3,841 simulated.
@@ -40,7 +40,7 @@ Steps 1 to 8 act only from protocol version 5, and steps 1 and 3 to 6 and 8 only
 - **Step 2 is new.** The earlier design took the entries from a refusal and started another term, which is a third hop. That happens whenever both of the leader's eager followers are slow and the shard had a write in the last tick: by estimate, in one shard of ten under load.
   A voter has raised its term, so its log is frozen. Once the candidate has appended the same entries, the vote equals an ordinary one. Entries that change the table or an incarnation are excluded, because they would change how earlier votes count.
   The reply is a message kind of its own: as an accepted `VoteReply`, its unflushed copy would have made a voter that is ahead *observed*.
-- **Step 4 gained nothing** in these seeds, since the tie-break of step 1 removed the rivals. It remains for the one trace in which a rival cost 6.4 s. Consider dropping it.
+- **Step 4 gained nothing** in these seeds, since the tie-break of step 1 removed the rivals. It remains: without it, 64 calls fail in 24 noisy seeds with five slow nodes.
 - **Step 5 gained little by itself.** The planner used the saved hop for a reweight that still needed a slow voter, until step 6.
 - **Step 7 is new.** A busy slow disk starts its next flush at the instant at which it sends its acknowledgements. The entry that they cause arrives milliseconds later, and waits for two flushes.
   So the floor for a move was 3.2 s, not 2.45. The gain needs the slow voters' flushes to end at about the same time, which explains the worst seeds.
@@ -74,7 +74,7 @@ The calls that still failed were reads from the first 110 ms. Two rules, at any 
 | Median write p99.9, before | 3,947 | 3,807 | 6,520 | 6,623 | 6,956 |
 | After | 2,934 | 3,209 | 6,547 | 6,547 | 6,950 |
 
-The two rules were measured only together, and rule 10 has no schedule or mutant. The failed call was not traced. With seven slow nodes the two fast ones still win 33 elections that gain nothing.
+The two rules were measured only together; rule 10 was [dropped later](#nearly-all-nodes-slow-again). With seven slow nodes the two fast ones still win 33 elections that gain nothing.
 
 ## A seventh of 63 nodes
 
@@ -115,17 +115,79 @@ On a 32-vCPU machine that ran nothing else, `onset-3-of-9` alternated between th
 | `87c2dec`, without the design | 4,325, 4,522, 4,653 | 6, 6, 6 | 26.2, 12.4, 4.9 |
 | `cb80c42`, with it | 1,770, 1,770, 1,770, which is one bucket of the histogram | 3, 3, 3 | 7.8, 13.0, 4.8 |
 
-## Checks
+# Second part: one hop
 
-Steps 1 to 5 and rule 9 have scripted schedules and ten mutants. Steps 6 to 8 have a simulated test in virtual time and three mutants.
-The final code passed 20,000 random seeds and 1,000 with outages, the tests of the replica, planner, health and engine packages, and those of the simulator. The process tests in `test/` and most of the older mutants were not run on it.
+Two hops could not meet the limits for a seventh of the nodes. In draw 0 the percentile is the 75th slowest of 75,000 writes, and 50 writes a second reach a blocked shard, so chance moves it by about 170 ms.
+The limit allowed 28 ms above the floor. Faster detection would have gained 70.
 
+**The floor was wrong.** It assumed that only the new leader can append `Joint`. But the slow leader still leads when the vote request reaches it, and its log returns with its vote.
+So it appends `Joint` in its own term, which avoids the flaw of the design that was rejected above: a loser's log has no entry of the new term.
+The winner may commit that entry by counting, because no term lies between the two. What remains is detection and one hop.
+
+Cells are the first second's write p99.9 in ms, as the median and the worst of ten seeds. Each row is the final code without one change, unless it says otherwise.
+
+| Case | Without | Result | With all |
+|---|---|---|---|
+| `onset-3-of-9` | The requested change | 1,753, 1,766 | **962, 1,009** |
+| | The winner's wait for its predecessor's vote, of up to an eighth of the ballot | 1,739, 1,757 | |
+| | A stalled read may go to a degraded replica that is four times faster | 969, 1,435 | |
+| `onset-4-of-9` | The joiner's recovery and the planner do not wait for ticks (before and after) | 2,581, 2,638 | **2,527, 2,540** |
+| `onset-4-disks` | All late members count as slow once one fault is sustained (before and after) | 2,460, 3,282 | **2,319, 2,502** |
+| The same, spread over 800 ms | A voter awaits its candidate (before and after) | 2,325, 4,975, and a failed call | 2,184, 2,859 |
+
+- **The wait is the whole gain.** The slow members' votes arrive within a millisecond, and any one of them completes the quorum.
+- **The router's 400 ms.** Reads that waited for a quorum made the shard's three fast members look slow for 500 ms, and a hedge needed a healthy target.
+- **The worst seeds with slow disks** were not flushes out of phase, as guessed above. The four verdicts became sustained milliseconds apart, and the planner spent two flushes on the first alone.
+  On processes that case still took 4,227, 3,457 and 2,540 ms. A busy host delays the verdict, so the join missed the second flush. The 500 ms now count from the start of the flush; the next three runs took 2,015, 2,015 and 2,228.
+  They also had the change for ticks, and the simulator shows neither the miss nor this gain.
+- **A conditional vote lost its entries** behind any other deferred reply, as a leader under load always has one. Its repetition cost 200 ms.
+
+## A move keeps three hops
+
+With four slow members the hops are the election, the joiner's recovery entry and `Joint`: 2,520 ms with the 120 of detection. The simulator is within 20 ms of that.
+Its limit of 2,700 is missed on a busy host, and no extra hop is the cause. Noise lengthens the time to the verdict Down on purpose, and each of about ten local steps waits for a CPU.
+With random pauses of up to 20 ms (`--noise`; healthy write p99 32 ms), the simulator gave 2,649 to 2,703 before the change for ticks. With 40 ms it gives 2,710 after it. Processes whose healthy write p99 was 50 to 154 ms gave 2,785 to 3,195.
+
+Two ways to two hops were rejected on paper. `Joint` beside the recovery entry makes a replica with lost state a voter, so for a moment the shard tolerates one failure fewer.
+A recovery entry that the predecessor appends needs the joiner's boot ID before it is a member, and a new argument for the order of incarnations.
+
+## Two leaders in one term
+
+A noisy seed of `onset-9-of-9` read an old balance. Its trace had two leaders of term 3, one of them elected by **pre-votes**.
+A repeated pre-vote accepts the replies to earlier attempts, and `startPreVote` widened that range of IDs after it had started the ballot. With step 1, a member that saw no other fast voter went on to the election inside that call, so the range of the *vote* was widened.
+The released code has the same order, and is safe only because a ballot cannot end that early there, unless the candidate is a quorum alone.
+
+Three changes each close it: the range is set before the ballot starts, a reply counts only if its kind matches the role, and step 1 needs another member's pre-vote.
+
+**Why 20,000 seeds missed it.** The oracle saw a false majority only if a second leader or a lost write followed, and few seeds delayed most members. It now checks that every winner has received a write quorum of votes, and one seed in ten delays a leader and two to five voters.
+With only the new seeds, 1,500 of them passed on the faulty code. With the check too, 5 of 378 failed.
+
+## Nearly all nodes slow, again
+
+A call takes three delays, and one that starts with the onset five, since the leader hears no quorum for two: 4.1 s of its 5. One wrong step costs a sixth.
+Onsets within 2 ms no longer failed, but those spread over 150 ms beside pauses of 30 ms did, in 11 of 24 seeds: a takeover starts against the first slow node, and its winner turns slow too.
+
+`onset-9-of-9` with 27 shards and 1,800 operations/s, 24 such seeds. The longest call is the median and the worst seed, in ms.
+
+| Without | Longest call | Failed |
+|---|---|---|
+| Nothing | 4,128, 4,827 | 0 |
+| Rule 9 | 4,976, 4,976 | 92 |
+| A voter redirects writes to its candidate | 4,128, 4,976 | 23 |
+| A follower names a leader that is Down, if its frames arrive | 4,338, 4,976 | 5 |
+| A leader's read skips the writes that arrived after it | 4,677, 4,975 | 1 |
+| Rule 10; **dropped** | 4,225, 4,827 | 0 |
+| The router sends a first read to a silent leader; **dropped** | 4,126, 4,821 | 0 |
+| With five slow nodes: step 1 against a candidate that has turned slow | 2,892, 4,976 | 13, against 0 |
+
+The script of K137 failed nothing in three runs on processes, and `onset-9-of-9` nothing in three.
+In the noisy seeds, two calls of about 86,000 still fail with seven slow nodes, and two with eight. The three that were traced had returned to the deposed leader, or had waited for a relay on the node that then won.
+
+@@RESULTS@@
 ## What remains
 
-- Three runs of each case on quiet machines, a large archive, and the churn of 300 healthy nodes. Steps 2 and 7 can act outside a slow majority, and their cost there is unmeasured.
-- Slow disks whose flushes are out of phase, and onsets that are spread out: the worst seeds miss their targets. After slow disks, later handovers keep some seconds slow.
-- Detection. The takeover's probe knows of a stall after about 10 ms, but using it for step 1 would let three short stalls raise a term.
-- A fast voter that has voted starts its own pre-votes after 60 ms. If the slow voters' delays vary by more than that, it can depose the winner. Only a scripted schedule showed this.
-- A partition that leaves three nodes in two zones raises one term per shard, and so costs one election each when it heals.
-- No run mixed this code with processes of `ef65440`. Only the version check and the simulator's seeds at version 4 cover that.
-- Not begun: a client's slow path to a healthy leader, the hot key, the light client beside large writes, a node that is down most of the time, and planned reboots beside dead voters.
+- **A light client beside large writes** is not begun. By the code, an iteration bounds the CPU time of the writes that it starts but not the bytes in the log and the frames, up to 128 MiB, and a small write waits behind them.
+  Marks cannot help at 64 KiB, since the smallest windows of 128 shards hold 16 MiB. It needs a queue for large writes, with a limit on their uncommitted bytes that follows the distance and ignores stopped shards.
+- With five or seven replicas, a shard without a fast quorum always has too few fast members, so it takes three hops.
+- Three members that stall together for over 120 ms now cost a vote change, where 500 ms were needed. A partition that leaves two members of a shard and three nodes in two zones costs an election when it heals.
+- A node that is down most of the time, and planned reboots beside dead voters.
