@@ -140,7 +140,7 @@ Cells are the first second's write p99.9 in ms, as the median and the worst of t
 - **The worst seeds with slow disks** were not flushes out of phase, as guessed above. The four verdicts became sustained milliseconds apart, and the planner spent two flushes on the first alone.
   On processes that case still took 4,227, 3,457 and 2,540 ms. A busy host delays the verdict, so the join missed the second flush. The 500 ms now count from the start of the flush; the next three runs took 2,015, 2,015 and 2,228.
   They also had the change for ticks, and the simulator shows neither the miss nor this gain.
-- **A conditional vote lost its entries** behind any other deferred reply, as a leader under load always has one. Its repetition cost 200 ms.
+- **A conditional vote lost its entries** behind any other deferred reply, as a leader under load always has one. Its repetition comes 200 ms later. This was found by reading, and has a schedule.
 
 ## A move keeps three hops
 

@@ -33,7 +33,12 @@ func (r *run) separateNodes(roundTrip time.Duration, names ...string) fault {
 func measureOneWayDelay(r *run) error {
 	senders, _ := r.splitNodes("z1")
 	receivers, _ := r.splitNodes("z2")
-	t, err := r.runTail(r.selectSeconds(10, 30), injectFault(delayLinks(200*time.Millisecond, senders, receivers)))
+	return r.measureAvoidance(delayLinks(200*time.Millisecond, senders, receivers))
+}
+
+// measureAvoidance checks that operations leave the links that addFault delays.
+func (r *run) measureAvoidance(addFault fault) error {
+	t, err := r.runTail(r.selectSeconds(10, 30), injectFault(addFault))
 	if err != nil {
 		return err
 	}
@@ -52,14 +57,7 @@ func measureSlowClientPath(r *run) error {
 	}
 	_, peers := r.splitNodes(victim)
 	exemptPeers := modifyFault(func(request *wqkvv1.SetFaultRequest) { request.ExemptPeers = peers }, victim)
-	t, err := r.runTail(r.selectSeconds(10, 30), injectFault(joinFaults(distances, delayOutbound(grayDelay, victim), exemptPeers)))
-	if err != nil {
-		return err
-	}
-	steady := printInterval("steady", t.wallet, t.onsetSecond+1+avoidanceSeconds, t.lastSecond)
-	checkRatio("write p99 after 3 s", steady.Write.P99Ms, 2, t.healthy.Write.P99Ms)
-	checkRatio("read p99 after 3 s", steady.Read.P99Ms, 2, t.healthy.Read.P99Ms)
-	return nil
+	return r.measureAvoidance(joinFaults(distances, delayOutbound(grayDelay, victim), exemptPeers))
 }
 
 // measureDistantZone sets the delay as soon as the cluster serves, so no node has long known a better latency.
