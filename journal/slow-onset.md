@@ -74,7 +74,7 @@ The calls that still failed were reads from the first 110 ms. Two rules, at any 
 | Median write p99.9, before | 3,947 | 3,807 | 6,520 | 6,623 | 6,956 |
 | After | 2,934 | 3,209 | 6,547 | 6,547 | 6,950 |
 
-The two rules were measured only together; rule 10 was [dropped later](#nearly-all-nodes-slow-again). With seven slow nodes the two fast ones still win 33 elections that gain nothing.
+The two rules were measured only together then, and [separately later](#nearly-all-nodes-slow-again). With seven slow nodes the two fast ones still win 33 elections that gain nothing.
 
 ## A seventh of 63 nodes
 
@@ -176,9 +176,11 @@ Onsets within 2 ms no longer failed, but those spread over 150 ms beside pauses 
 | A voter redirects writes to its candidate | 4,128, 4,976 | 23 |
 | A follower names a leader that is Down, if its frames arrive | 4,338, 4,976 | 5 |
 | A leader's read skips the writes that arrived after it | 4,677, 4,975 | 1 |
-| Rule 10; **dropped** | 4,225, 4,827 | 0 |
+| Rule 10 | 4,225, 4,827 | 0 |
 | The router sends a first read to a silent leader; **dropped** | 4,126, 4,821 | 0 |
 | With five slow nodes: step 1 against a candidate that has turned slow | 2,892, 4,976 | 13, against 0 |
+
+By this table rule 10 gained nothing, and it was dropped. That was wrong: with 200 accounts instead of 1,800, more reads wait for a write, and 10 reads failed in 12 seeds without it.
 
 The script of K137 failed nothing in three runs on processes, and `onset-9-of-9` nothing in three.
 In the noisy seeds, two calls of about 86,000 still fail with seven slow nodes, and two with eight. The three that were traced had returned to the deposed leader, or had waited for a relay on the node that then won.

@@ -8,6 +8,11 @@ func init() {
 			testPackage: "core/replica", testName: "TestReadThatStartsAsPeersFallSilentGetsItsWholeRound",
 		},
 		{
+			name: "onset_waiting_read_is_redirected", file: "core/replica/routing.go",
+			original: "r.GetLatency(quorum.Read) >= slowRoundLatency && r.env.isUnsettled()", replacement: "false",
+			testPackage: "core/replica", testName: "TestUnsettledFollowerKeepsAWaitingReadOnASlowNetwork",
+		},
+		{
 			name: "leader_read_waits_for_later_write", file: "core/shard/read.go",
 			original: "index = min(index, maxIndex)", replacement: "",
 			testPackage: "core/replica", testName: "TestLeadersReadDoesNotWaitForALaterWrite",

@@ -41,6 +41,9 @@ type node struct {
 	// lateNodes are Down in this node's view although they receive its messages.
 	lateNodes   nodeIDs
 	isUnsettled bool
+	// roundTrip and probeState apply to every peer.
+	roundTrip  time.Duration
+	probeState replica.ProbeState
 	// Without startApplyJob, a job stays pending until the next tick or use of the store.
 	startApplyJob func(*shard.ApplyJob)
 	// inbox contains the messages that arrive during a pause.
@@ -70,7 +73,9 @@ func (n *node) GetHealth(peer quorum.NodeID) shardpolicy.Health {
 		return shardpolicy.Health{HasFastPeers: len(n.lateNodes) > 0, Unsettled: n.isUnsettled}
 	}
 	down := !n.cluster.nodes[peer].isRunning() || n.cluster.IsCut[n.id][peer] || slices.Contains(n.lateNodes, peer)
-	return shardpolicy.Health{Down: down, Suspect: down, Late: slices.Contains(n.lateNodes, peer), Rank: [2]int{int(peer), int(peer)}}
+	return shardpolicy.Health{
+		Down: down, Suspect: down, Late: slices.Contains(n.lateNodes, peer), RoundTrip: n.roundTrip, Rank: [2]int{int(peer), int(peer)},
+	}
 }
 
 func (n *node) StartStateCopy(source *shard.Shard, to quorum.NodeID, message *replica.Message) bool {
@@ -89,7 +94,7 @@ func (n *node) ComputePolicy(inputs *shardpolicy.Inputs) shardpolicy.Policy {
 	return new(planner.Planner).ComputeShardPolicy(inputs)
 }
 
-func (n *node) Probe(quorum.NodeID, time.Duration) replica.ProbeState { return replica.ProbeAnswered }
+func (n *node) Probe(quorum.NodeID, time.Duration) replica.ProbeState { return n.probeState }
 
 func (n *node) MarkDiskUnverified() {}
 

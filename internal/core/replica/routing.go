@@ -39,6 +39,9 @@ func (r *Replica) routeToCandidate() quorum.NodeID {
 // RouteRead returns the successor of a stalled leader, for a read that waits for the commit of index. It asks the leader to report that commit.
 func (r *Replica) RouteRead(index uint64, receivedAt time.Duration) (target quorum.NodeID) {
 	r.requestCommit(index)
+	if r.GetLatency(quorum.Read) >= slowRoundLatency && r.env.isUnsettled() {
+		return 0 // every peer looks stalled, and a redirect would cost the read another slow round
+	}
 	// The leader may have answered a probe and stalled since.
 	if target = r.routeToLeader(max(receivedAt, r.env.Now-r.getHedgeDelay(quorum.Write))); target == r.leader {
 		return 0

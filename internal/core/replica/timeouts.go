@@ -13,6 +13,8 @@ const (
 	QueueTimeout = 300 * time.Millisecond
 	// RoundTimeout bounds a read round or a commit, and with it the disk losses that one round can span.
 	RoundTimeout = time.Second
+	// slowRoundLatency is the latency from which a second read round may outlast a call.
+	slowRoundLatency = RoundTimeout / 2
 	// handoverTimeout leaves the writes that a failed handover has queued time to commit.
 	handoverTimeout = QueueTimeout / 3
 	// commitFlushDelay is how long a commit index may stay unflushed on an idle shard.
