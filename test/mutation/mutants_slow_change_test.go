@@ -34,6 +34,11 @@ func init() {
 			testPackage: "core/replica", testName: "TestPredecessorAppendsNoChangeWhileOneIsInFlight",
 		},
 		{
+			name: "unflushed_removal_verifies_disk", file: "core/engine/witness.go",
+			original: "baseBatch > e.env.FlushedBatch", replacement: "baseBatch > e.env.OpenBatch",
+			testPackage: "core/engine", testName: "TestUnflushedRemovalDoesNotVerifyDisk",
+		},
+		{
 			name: "winner_ignores_its_predecessor", file: "core/replica/election.go",
 			original: "!r.awaitsPredecessor()", replacement: "true",
 			testPackage: "core/replica", testName: "TestWinnerWaitsBrieflyForItsPredecessor",

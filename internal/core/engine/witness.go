@@ -127,10 +127,19 @@ func (e *Engine) tickWitnesses() {
 	e.witnesses.hasOnlyLostReplicas = !e.witnesses.hasRaised &&
 		!slices.ContainsFunc(e.shardList, func(s *hostedShard) bool { return s.HasData() && !s.Inspect().Lost })
 	isAccepted := e.witnesses.hasRaised && e.witnesses.isMarkerVerified
-	if !isAccepted && !slices.ContainsFunc(e.shardList, func(s *hostedShard) bool { return s.HasData() && s.IsRecovering() }) {
+	if !isAccepted && !slices.ContainsFunc(e.shardList, e.mayBeOutdatedOnDisk) {
 		e.acceptDisk()
 		e.markDiskVerified()
 	}
+}
+
+// mayBeOutdatedOnDisk also covers a removed replica until its removal is flushed, since a restart would bring its data back.
+func (e *Engine) mayBeOutdatedOnDisk(hosted *hostedShard) bool {
+	if hosted.HasData() {
+		return hosted.IsRecovering()
+	}
+	baseBatch, _ := hosted.GetDiskUsage()
+	return baseBatch > e.env.FlushedBatch
 }
 
 func (e *Engine) hasHeardAllWitnesses() bool {
