@@ -183,9 +183,37 @@ Onsets within 2 ms no longer failed, but those spread over 150 ms beside pauses 
 By this table rule 10 gained nothing, and it was dropped. That was wrong: with 200 accounts instead of 1,800, more reads wait for a write, and 10 reads failed in 12 seeds without it.
 
 The script of K137 failed nothing in three runs on processes, and `onset-9-of-9` nothing in three.
-In the noisy seeds, two calls of about 86,000 still fail with seven slow nodes, and two with eight. The three that were traced had returned to the deposed leader, or had waited for a relay on the node that then won.
+With the final code, 24 noisy seeds of 86,000 calls still fail 1, 4 and 1 with seven, eight and nine slow nodes. Three such calls that were traced had returned to the deposed leader, or had waited for a relay on the node that then won.
 
-@@RESULTS@@
+## Results
+
+Simulated, ten seeds, no failed call. Cells are the median and the worst seed.
+
+| Case | Write p99.9 in the first second, ms | Limit | Healthy from second |
+|---|---|---|---|
+| `onset-1-of-9` | 16, 19 | Masked | 1 |
+| `onset-3-of-9` | **950, 966** | 1,900 | 2 |
+| `onset-4-of-9` | 2,530, 2,556 | 2,700 | 4 |
+| `onset-4-disks` | 2,384, 2,462 | 2,700 | 4 |
+
+On processes at a load average of 100, with a healthy write p99 of 57 to 232 ms, `onset-3-of-9` took 1,253, 1,458 and 1,647 ms. No run was on a quiet machine, or with a large archive.
+
+A seventh of 63 nodes, one simulated seed per draw. Cells are over 15 s, in ms. Healthy write p99 is 8, and no call failed.
+
+| Draw | 0 | 1 | 2 | 3 | 6 | 9 | 4, 5, 7, 8 |
+|---|---|---|---|---|---|---|---|
+| Write p99 | 8 | 8 | 8 | 8 | 8 | 8 | 8 |
+| Write p99.9 | 15 | 10 | 19 | 563 | 94 | 231 | 9 |
+| Floor of two hops | 138 | Healthy | 390 | 1,252 | 704 | 894 | Healthy |
+| Reweighting off: p99 | 806 | 804 | 806 | 1,241 | 806 | 807 | 8 |
+| Reweighting off: p99.9 | 1,563 | 1,536 | 1,559 | 1,957 | 1,667 | 1,618 | 9 to 10 |
+
+**Healthy clusters.** 300 simulated nodes ran for 30 s with pauses of up to 10 ms on every node, and 0.4 stalls of 50 to 800 ms per second in the whole cluster. That rate was chosen to give about the 5 elections per second of 300 machines.
+In the worse of two seeds, protocol version 4, which has none of the five rules, had 4.1 elections and 3.4 vote changes per second, and version 5 had 3.8 and 2.1. So the rules show no cost, and the difference is probably chance.
+The limits of 3 and 0.6 are missed under that model, where each stall costs its node's eight leaderships. Nothing here lowers the churn, and only machines can show its real level.
+
+**Mixed with `ef65440`.** Five of nine processes were upgraded, and three, four or nine then delayed. With a timeout of 10 s nothing failed and every balance was right. The longest writes took 3.0 to 4.8 s, as the rules are off until the raise.
+
 ## What remains
 
 - **A light client beside large writes** is not begun. By the code, an iteration bounds the CPU time of the writes that it starts but not the bytes in the log and the frames, up to 128 MiB, and a small write waits behind them.
