@@ -40,9 +40,11 @@ type ClusterSettings struct {
 	// How long an idempotency key returns its first outcome. Default: unlimited, which is reported as 2^63-1 ns.
 	IdempotencyRetention *durationpb.Duration `protobuf:"bytes,8,opt,name=idempotency_retention,json=idempotencyRetention,proto3" json:"idempotency_retention,omitempty"`
 	// The cluster refuses clients from its creation until a restore has finished.
-	ForRestore    bool `protobuf:"varint,9,opt,name=for_restore,json=forRestore,proto3" json:"for_restore,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ForRestore bool `protobuf:"varint,9,opt,name=for_restore,json=forRestore,proto3" json:"for_restore,omitempty"`
+	// How long changes are kept for statements and the feed. An absent field selects the default, and zero means off.
+	HistoryRetention *durationpb.Duration `protobuf:"bytes,10,opt,name=history_retention,json=historyRetention,proto3" json:"history_retention,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClusterSettings) Reset() {
@@ -136,6 +138,13 @@ func (x *ClusterSettings) GetForRestore() bool {
 		return x.ForRestore
 	}
 	return false
+}
+
+func (x *ClusterSettings) GetHistoryRetention() *durationpb.Duration {
+	if x != nil {
+		return x.HistoryRetention
+	}
+	return nil
 }
 
 type CheckArchiveFileRequest struct {
@@ -4007,7 +4016,7 @@ var File_wqkv_v1_admin_proto protoreflect.FileDescriptor
 
 const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13wqkv/v1/admin.proto\x12\awqkv.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15wqkv/v1/archive.proto\x1a\x10wqkv/v1/kv.proto\x1a\x18wqkv/v1/monitoring.proto\"\xbe\x03\n" +
+	"\x13wqkv/v1/admin.proto\x12\awqkv.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15wqkv/v1/archive.proto\x1a\x10wqkv/v1/kv.proto\x1a\x18wqkv/v1/monitoring.proto\"\x86\x04\n" +
 	"\x0fClusterSettings\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -4019,7 +4028,9 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\tcell_size\x18\a \x01(\rR\bcellSize\x12N\n" +
 	"\x15idempotency_retention\x18\b \x01(\v2\x19.google.protobuf.DurationR\x14idempotencyRetention\x12\x1f\n" +
 	"\vfor_restore\x18\t \x01(\bR\n" +
-	"forRestore\"A\n" +
+	"forRestore\x12F\n" +
+	"\x11history_retention\x18\n" +
+	" \x01(\v2\x19.google.protobuf.DurationR\x10historyRetention\"A\n" +
 	"\x17CheckArchiveFileRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\xb7\x01\n" +
@@ -4479,101 +4490,102 @@ var file_wqkv_v1_admin_proto_depIdxs = []int32{
 	52, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
 	52, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
 	52, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
-	53, // 3: wqkv.v1.ArchiveFileCopy.sent_before:type_name -> google.protobuf.Timestamp
-	53, // 4: wqkv.v1.DropArchiveFileResponse.sent_before:type_name -> google.protobuf.Timestamp
-	47, // 5: wqkv.v1.SetSettingsRequest.values:type_name -> wqkv.v1.SetSettingsRequest.ValuesEntry
-	7,  // 6: wqkv.v1.SettingList.settings:type_name -> wqkv.v1.Setting
-	0,  // 7: wqkv.v1.InitRequest.settings:type_name -> wqkv.v1.ClusterSettings
-	0,  // 8: wqkv.v1.InitResponse.settings:type_name -> wqkv.v1.ClusterSettings
-	48, // 9: wqkv.v1.InitResponse.omitted_addresses:type_name -> wqkv.v1.InitResponse.OmittedAddressesEntry
-	14, // 10: wqkv.v1.ShardStatus.members:type_name -> wqkv.v1.Member
-	14, // 11: wqkv.v1.ShardStatus.previous_members:type_name -> wqkv.v1.Member
-	46, // 12: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
-	54, // 13: wqkv.v1.ShardStatus.archive:type_name -> wqkv.v1.ArchiveStatus
-	11, // 14: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
-	15, // 15: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
-	16, // 16: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
-	49, // 17: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
-	55, // 18: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
-	56, // 19: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
-	17, // 20: wqkv.v1.NodeStatus.suppressions:type_name -> wqkv.v1.Suppression
-	18, // 21: wqkv.v1.NodeStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
-	9,  // 22: wqkv.v1.NodeStatus.old_forms:type_name -> wqkv.v1.OldFormUse
-	54, // 23: wqkv.v1.NodeStatus.archive:type_name -> wqkv.v1.ArchiveStatus
-	57, // 24: wqkv.v1.NodeStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
-	58, // 25: wqkv.v1.NodeStatus.disk:type_name -> wqkv.v1.DiskForecast
-	55, // 26: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
-	17, // 27: wqkv.v1.NodeSummary.suppressions:type_name -> wqkv.v1.Suppression
-	54, // 28: wqkv.v1.NodeSummary.archive:type_name -> wqkv.v1.ArchiveStatus
-	58, // 29: wqkv.v1.NodeSummary.disk:type_name -> wqkv.v1.DiskForecast
-	0,  // 30: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
-	22, // 31: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
-	15, // 32: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
-	55, // 33: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
-	56, // 34: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
-	46, // 35: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
-	18, // 36: wqkv.v1.ClusterStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
-	9,  // 37: wqkv.v1.ClusterStatus.old_forms:type_name -> wqkv.v1.OldFormUse
-	54, // 38: wqkv.v1.ClusterStatus.archive:type_name -> wqkv.v1.ArchiveStatus
-	57, // 39: wqkv.v1.ClusterStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
-	14, // 40: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
-	52, // 41: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
-	52, // 42: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
-	50, // 43: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	34, // 44: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
-	34, // 45: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
-	52, // 46: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
-	52, // 47: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
-	37, // 48: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
-	51, // 49: wqkv.v1.InstallMapRequest.address_hints:type_name -> wqkv.v1.InstallMapRequest.AddressHintsEntry
-	52, // 50: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
-	10, // 51: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
-	12, // 52: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
-	19, // 53: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
-	21, // 54: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
-	24, // 55: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
-	25, // 56: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
-	26, // 57: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
-	27, // 58: wqkv.v1.Admin.AdmitNode:input_type -> wqkv.v1.AdmitNodeRequest
-	29, // 59: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
-	30, // 60: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
-	31, // 61: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
-	5,  // 62: wqkv.v1.Admin.GetSettings:input_type -> wqkv.v1.GetSettingsRequest
-	6,  // 63: wqkv.v1.Admin.SetSettings:input_type -> wqkv.v1.SetSettingsRequest
-	33, // 64: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
-	36, // 65: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
-	39, // 66: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
-	41, // 67: wqkv.v1.Admin.GrantTrust:input_type -> wqkv.v1.GrantTrustRequest
-	42, // 68: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
-	1,  // 69: wqkv.v1.Admin.CheckArchiveFile:input_type -> wqkv.v1.CheckArchiveFileRequest
-	3,  // 70: wqkv.v1.Admin.DropArchiveFile:input_type -> wqkv.v1.DropArchiveFileRequest
-	44, // 71: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
-	11, // 72: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
-	13, // 73: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
-	20, // 74: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
-	23, // 75: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
-	15, // 76: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
-	15, // 77: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
-	32, // 78: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
-	28, // 79: wqkv.v1.Admin.AdmitNode:output_type -> wqkv.v1.AdmitNodeResponse
-	32, // 80: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
-	32, // 81: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
-	32, // 82: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
-	8,  // 83: wqkv.v1.Admin.GetSettings:output_type -> wqkv.v1.SettingList
-	8,  // 84: wqkv.v1.Admin.SetSettings:output_type -> wqkv.v1.SettingList
-	35, // 85: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
-	38, // 86: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
-	40, // 87: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
-	43, // 88: wqkv.v1.Admin.GrantTrust:output_type -> wqkv.v1.TrustDisksResponse
-	43, // 89: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
-	2,  // 90: wqkv.v1.Admin.CheckArchiveFile:output_type -> wqkv.v1.ArchiveFileCopy
-	4,  // 91: wqkv.v1.Admin.DropArchiveFile:output_type -> wqkv.v1.DropArchiveFileResponse
-	45, // 92: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
-	72, // [72:93] is the sub-list for method output_type
-	51, // [51:72] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	52, // 3: wqkv.v1.ClusterSettings.history_retention:type_name -> google.protobuf.Duration
+	53, // 4: wqkv.v1.ArchiveFileCopy.sent_before:type_name -> google.protobuf.Timestamp
+	53, // 5: wqkv.v1.DropArchiveFileResponse.sent_before:type_name -> google.protobuf.Timestamp
+	47, // 6: wqkv.v1.SetSettingsRequest.values:type_name -> wqkv.v1.SetSettingsRequest.ValuesEntry
+	7,  // 7: wqkv.v1.SettingList.settings:type_name -> wqkv.v1.Setting
+	0,  // 8: wqkv.v1.InitRequest.settings:type_name -> wqkv.v1.ClusterSettings
+	0,  // 9: wqkv.v1.InitResponse.settings:type_name -> wqkv.v1.ClusterSettings
+	48, // 10: wqkv.v1.InitResponse.omitted_addresses:type_name -> wqkv.v1.InitResponse.OmittedAddressesEntry
+	14, // 11: wqkv.v1.ShardStatus.members:type_name -> wqkv.v1.Member
+	14, // 12: wqkv.v1.ShardStatus.previous_members:type_name -> wqkv.v1.Member
+	46, // 13: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	54, // 14: wqkv.v1.ShardStatus.archive:type_name -> wqkv.v1.ArchiveStatus
+	11, // 15: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
+	15, // 16: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
+	16, // 17: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
+	49, // 18: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
+	55, // 19: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
+	56, // 20: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
+	17, // 21: wqkv.v1.NodeStatus.suppressions:type_name -> wqkv.v1.Suppression
+	18, // 22: wqkv.v1.NodeStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
+	9,  // 23: wqkv.v1.NodeStatus.old_forms:type_name -> wqkv.v1.OldFormUse
+	54, // 24: wqkv.v1.NodeStatus.archive:type_name -> wqkv.v1.ArchiveStatus
+	57, // 25: wqkv.v1.NodeStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
+	58, // 26: wqkv.v1.NodeStatus.disk:type_name -> wqkv.v1.DiskForecast
+	55, // 27: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
+	17, // 28: wqkv.v1.NodeSummary.suppressions:type_name -> wqkv.v1.Suppression
+	54, // 29: wqkv.v1.NodeSummary.archive:type_name -> wqkv.v1.ArchiveStatus
+	58, // 30: wqkv.v1.NodeSummary.disk:type_name -> wqkv.v1.DiskForecast
+	0,  // 31: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
+	22, // 32: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
+	15, // 33: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
+	55, // 34: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
+	56, // 35: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
+	46, // 36: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	18, // 37: wqkv.v1.ClusterStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
+	9,  // 38: wqkv.v1.ClusterStatus.old_forms:type_name -> wqkv.v1.OldFormUse
+	54, // 39: wqkv.v1.ClusterStatus.archive:type_name -> wqkv.v1.ArchiveStatus
+	57, // 40: wqkv.v1.ClusterStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
+	14, // 41: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
+	52, // 42: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
+	52, // 43: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
+	50, // 44: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	34, // 45: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
+	34, // 46: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
+	52, // 47: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
+	52, // 48: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
+	37, // 49: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
+	51, // 50: wqkv.v1.InstallMapRequest.address_hints:type_name -> wqkv.v1.InstallMapRequest.AddressHintsEntry
+	52, // 51: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
+	10, // 52: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
+	12, // 53: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
+	19, // 54: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
+	21, // 55: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
+	24, // 56: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
+	25, // 57: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
+	26, // 58: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
+	27, // 59: wqkv.v1.Admin.AdmitNode:input_type -> wqkv.v1.AdmitNodeRequest
+	29, // 60: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
+	30, // 61: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
+	31, // 62: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
+	5,  // 63: wqkv.v1.Admin.GetSettings:input_type -> wqkv.v1.GetSettingsRequest
+	6,  // 64: wqkv.v1.Admin.SetSettings:input_type -> wqkv.v1.SetSettingsRequest
+	33, // 65: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
+	36, // 66: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
+	39, // 67: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
+	41, // 68: wqkv.v1.Admin.GrantTrust:input_type -> wqkv.v1.GrantTrustRequest
+	42, // 69: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
+	1,  // 70: wqkv.v1.Admin.CheckArchiveFile:input_type -> wqkv.v1.CheckArchiveFileRequest
+	3,  // 71: wqkv.v1.Admin.DropArchiveFile:input_type -> wqkv.v1.DropArchiveFileRequest
+	44, // 72: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
+	11, // 73: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
+	13, // 74: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
+	20, // 75: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
+	23, // 76: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
+	15, // 77: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
+	15, // 78: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
+	32, // 79: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
+	28, // 80: wqkv.v1.Admin.AdmitNode:output_type -> wqkv.v1.AdmitNodeResponse
+	32, // 81: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
+	32, // 82: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
+	32, // 83: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
+	8,  // 84: wqkv.v1.Admin.GetSettings:output_type -> wqkv.v1.SettingList
+	8,  // 85: wqkv.v1.Admin.SetSettings:output_type -> wqkv.v1.SettingList
+	35, // 86: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
+	38, // 87: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
+	40, // 88: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
+	43, // 89: wqkv.v1.Admin.GrantTrust:output_type -> wqkv.v1.TrustDisksResponse
+	43, // 90: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
+	2,  // 91: wqkv.v1.Admin.CheckArchiveFile:output_type -> wqkv.v1.ArchiveFileCopy
+	4,  // 92: wqkv.v1.Admin.DropArchiveFile:output_type -> wqkv.v1.DropArchiveFileResponse
+	45, // 93: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
+	73, // [73:94] is the sub-list for method output_type
+	52, // [52:73] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_admin_proto_init() }

@@ -26,7 +26,7 @@ const (
 	// FlagChecked means that a Check follows the header. Only AppendChecked encodes it, and Validate refuses it.
 	FlagChecked Flags = 1 << 11
 	// FlagAnnotated announces what only history needs: IdempotencyKey and Metadata of a write, or the Value of a Credit.
-	// AppendTo sets it for Metadata. Without that, the router sets it, since it knows the cluster's protocol version.
+	// AppendTo sets it for Metadata. Without that, the router calls AnnotateIdentity, since it knows the protocol version.
 	FlagAnnotated Flags = 1 << 13
 	// FlagTimed means that the leader's time ends the entry. Only AppendTimed encodes it, and Validate refuses it.
 	FlagTimed Flags = 1 << 14

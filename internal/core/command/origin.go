@@ -89,6 +89,14 @@ func ReadOrigin(reader *codec.Reader) (origin Origin) {
 	return origin
 }
 
+// AnnotateIdentity makes the encoding of a write that can change a key include the text of its idempotency key.
+// It needs protocol version 5.
+func (c *Command) AnnotateIdentity() {
+	if len(c.IdempotencyKey) > 0 && c.Kind.IsWrite() && c.Kind != Resolve {
+		c.Flags |= FlagAnnotated
+	}
+}
+
 // appendAnnotation appends the fields that FlagAnnotated announces.
 func (c *Command) appendAnnotation(dst []byte) []byte {
 	if c.Kind == Credit {

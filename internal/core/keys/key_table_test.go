@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/history"
 	"bunting.example/wqkv/internal/core/secret"
 )
 
@@ -34,12 +35,12 @@ func TestFindPageMatchesBinarySearch(t *testing.T) {
 }
 
 func TestViewIsIsolatedWhenTheGenerationWraps(t *testing.T) {
-	state, key := NewState(new(secret.Ranges)), []byte("key")
-	state.PutBalance(new(state.FindKey(command.HashKey(key), key)), key, 1, 1)
+	state, key := NewState(new(secret.Ranges), new(history.State)), []byte("key")
+	state.PutBalance(new(state.FindKey(command.HashKey(key), key)), key, 1, 1, nil)
 	state.table.generation += math.MaxUint32 // that many views with no write between them
 	view := state.OpenView()
 	defer view.Release()
-	state.PutBalance(new(state.FindKey(command.HashKey(key), key)), key, 2, 2)
+	state.PutBalance(new(state.FindKey(command.HashKey(key), key)), key, 2, 2, nil)
 	var values []string
 	view.Range(func(_, value []byte, _ uint64) bool {
 		values = append(values, string(value))

@@ -4,6 +4,7 @@ package keys
 
 import (
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/history"
 	"bunting.example/wqkv/internal/core/secret"
 )
 
@@ -15,12 +16,16 @@ type State struct {
 	imports         importHistory
 	// secrets belongs to the store, and is only read here.
 	secrets *secret.Ranges
+	// history belongs to the store too, and gets a record of every change.
+	history *history.State
 	// scratch has the decimal form of the last balance that was written.
 	scratch []byte
 }
 
 // NewState returns a state without keys.
-func NewState(secrets *secret.Ranges) *State { return &State{secrets: secrets} }
+func NewState(secrets *secret.Ranges, changes *history.State) *State {
+	return &State{secrets: secrets, history: changes}
+}
 
 // FindKey returns where key is or belongs. keyHash must be command.HashKey(key).
 func (s *State) FindKey(keyHash uint64, key []byte) Location { return s.table.findKey(keyHash, key) }

@@ -5,10 +5,15 @@ import (
 	"strconv"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/history"
 )
 
-// maxBalanceBytes is the length of the decimal form of math.MinInt64.
-const maxBalanceBytes = 20
+// maxBalanceDigits is the length of math.MaxInt64. Any number of that many digits fits a uint64.
+const maxBalanceDigits = 19
+
+var changeKinds = [...]history.Kind{
+	command.Put: history.KindPut, command.Delete: history.KindDelete, command.Add: history.KindAdd, command.Import: history.KindImport,
+}
 
 // ApplyWrite executes a Put, Delete, Add or Import whose identity has no record.
 func (s *State) ApplyWrite(request *command.Command, keyHash, version uint64, result *command.Result) {
@@ -25,17 +30,21 @@ func (s *State) ApplyWrite(request *command.Command, keyHash, version uint64, re
 		return
 	}
 	result.Version = version
+	cause := &history.Cause{Kind: changeKinds[request.Kind], Origin: request.GetOrigin()}
+	if request.Import.BackupID != 0 {
+		cause = nil
+	}
 	switch {
 	case request.Kind == command.Delete:
 		if location.record != nil {
-			s.applyChange(&location, &change{key: request.Key, version: version, isDelete: true})
+			s.applyChange(&location, &change{key: request.Key, version: version, isDelete: true, cause: cause})
 		}
 	case !location.IsWritable():
 		result.SetError(command.StatusInvalid, "too many keys have the same 64-bit hash as this key")
 	case request.Kind == command.Add:
-		s.PutBalance(&location, request.Key, result.Balance, version)
+		s.PutBalance(&location, request.Key, result.Balance, version, cause)
 	default:
-		s.applyChange(&location, &change{key: request.Key, value: request.Value, version: version, isImport: request.Kind == command.Import})
+		s.applyChange(&location, &change{key: request.Key, value: request.Value, version: version, isImport: request.Kind == command.Import, cause: cause})
 	}
 }
 
@@ -61,9 +70,9 @@ func (l *Location) IsWritable() bool {
 }
 
 // PutBalance sets the key at location, which must be writable, to the decimal form of balance.
-func (s *State) PutBalance(location *Location, key []byte, balance int64, version uint64) {
+func (s *State) PutBalance(location *Location, key []byte, balance int64, version uint64, cause *history.Cause) {
 	s.scratch = strconv.AppendInt(s.scratch[:0], balance, 10)
-	s.applyChange(location, &change{key: key, value: s.scratch, version: version})
+	s.applyChange(location, &change{key: key, value: s.scratch, version: version, cause: cause})
 }
 
 // evaluateAdd returns the new balance, or the unchanged balance and the reason for the rejection.
@@ -113,22 +122,38 @@ func (c BalanceChange) Evaluate(location *Location) (int64, command.Reason) {
 
 // GetBalance returns the key's balance, or 0 if it has none.
 func (l *Location) GetBalance() int64 {
-	balance, _ := BuildCredit(0, true).Evaluate(l)
+	if l.record == nil {
+		return 0
+	}
+	balance, _ := ParseBalance(l.record.value())
 	return balance
 }
 
-// ParseBalance accepts only the form that Add writes: no plus sign, leading zero or "-0".
+// ParseBalance accepts only the form that Add writes: no plus sign, leading zero or "-0". It returns 0 for any other
+// value. Unlike strconv.ParseInt it allocates no error, which a Put of a short text would otherwise pay for.
 func ParseBalance(value []byte) (balance int64, valid bool) {
-	if len(value) > maxBalanceBytes {
+	digits := value
+	limit := uint64(math.MaxInt64)
+	isNegative := len(value) > 0 && value[0] == '-'
+	if isNegative {
+		digits = value[1:]
+		limit++
+	}
+	if len(digits) == 0 || len(digits) > maxBalanceDigits || digits[0] == '0' && len(value) > 1 {
 		return 0, false
 	}
-	balance, err := strconv.ParseInt(string(value), 10, 64)
-	if err != nil {
+	var magnitude uint64
+	for _, digit := range digits {
+		if digit-'0' > 9 {
+			return 0, false
+		}
+		magnitude = 10*magnitude + uint64(digit-'0')
+	}
+	switch {
+	case magnitude > limit:
 		return 0, false
+	case isNegative:
+		return -int64(magnitude), true
 	}
-	firstDigit := value[0]
-	if firstDigit == '-' {
-		firstDigit = value[1]
-	}
-	return balance, firstDigit > '0' || len(value) == 1
+	return int64(magnitude), true
 }

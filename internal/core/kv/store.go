@@ -51,7 +51,7 @@ type PaymentStats struct {
 // NewStore returns an empty store.
 func NewStore() *Store {
 	s := &Store{restoreCursors: restoreCursors{}}
-	s.keys = keys.NewState(&s.secrets)
+	s.keys = keys.NewState(&s.secrets, &s.history)
 	s.outcomes = outcome.NewState(&s.secrets)
 	s.payments = payment.NewState(s.keys, s.outcomes, &s.restore)
 	s.setLegacyRules()
@@ -141,11 +141,14 @@ func (s *Store) applyPaymentStep(request *command.Command, keyHash, version uint
 	case command.Suspend:
 		s.payments.ApplySuspend(request.Value)
 	case command.ResetLinks:
-		s.payments.ApplyLinkReset(request, result)
+		s.payments.ApplyLinkReset(request, version, result)
 	case command.Release:
 		s.payments.ApplyRelease(request, keyHash, version)
 	case command.Advance:
-		s.payments.ApplyAdvance(new(request.GetAdvance()))
+		advance := request.GetAdvance()
+		s.payments.ApplyAdvance(&advance)
+		_, uncertaintyMs := advance.GetAnchor()
+		s.history.ApplyAdvance(s.payments.GetClock().Ms, s.payments.GetClock().Ms+uncertaintyMs)
 	case command.SetSecret:
 		s.applySetSecret(request.Value)
 	}

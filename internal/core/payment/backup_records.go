@@ -12,9 +12,9 @@ import (
 
 // OmitFingerprint returns a copy of t for an export, which every release reads.
 func (t *Transfer) OmitFingerprint() *Transfer {
-	exported := *t
+	exported := t.OmitOrigin()
 	exported.Fingerprint = 0
-	return &exported
+	return exported
 }
 
 // BuildRecord returns the record of t: its outcome if the backup of its destination has the credit, and

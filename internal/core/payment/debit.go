@@ -18,6 +18,8 @@ type debit struct {
 	// From and To must not be modified.
 	From, To []byte
 	Amount   int64
+	// creditOrigin is From and the write's origin, as the Value of a Credit. It is nil for a debit from before protocol version 5.
+	creditOrigin []byte
 	// version and balance are those of From after the debit.
 	version uint64
 	balance int64
@@ -29,14 +31,10 @@ const (
 	// debitDataBytes is about the encoded size of a debit without its keys.
 	debitDataBytes = 48
 	// debitOverheadBytes is about the further memory of its struct and its index entries.
-	debitOverheadBytes = 160
+	debitOverheadBytes = 184
+	// hasOriginFlag shares the byte of the encoding that has canceledClosings. The origin then follows the keys.
+	hasOriginFlag = 4
 )
-
-// setKeys copies both keys into one allocation.
-func (d *debit) setKeys(from, to []byte) {
-	keys := append(append(make([]byte, 0, len(from)+len(to)), from...), to...)
-	d.From, d.To = keys[:len(from):len(from)], keys[len(from):]
-}
 
 // getOutcome returns the outcome of the write if it succeeds.
 func (d *debit) getOutcome() outcome.First {
@@ -48,18 +46,31 @@ func (d *debit) appendTo(dst []byte) []byte {
 	// A debit's outcome has no reason, so every encoding of a hold has that byte free, also in a backup.
 	first := d.getOutcome()
 	first.Reason = command.Reason(d.canceledClosings)
+	if d.creditOrigin != nil {
+		first.Reason |= hasOriginFlag
+	}
 	dst = first.AppendTo(id.AppendTo(dst))
 	dst = binary.AppendUvarint(d.AppendTimestamp(dst), uint64(d.Amount))
-	return codec.AppendBytes(codec.AppendBytes(dst, d.From), d.To)
+	dst = codec.AppendBytes(codec.AppendBytes(dst, d.From), d.To)
+	if d.creditOrigin == nil {
+		return dst
+	}
+	return new(d.getOrigin()).AppendTo(dst)
 }
 
 func readDebit(reader *codec.Reader) debit {
 	id, first := outcome.ReadIdentity(reader), outcome.ReadFirst(reader)
 	decoded := debit{Digest: outcome.Digest{Identity: id, Fingerprint: first.Fingerprint}, version: first.Version, balance: first.Balance}
 	decoded.ReadTimestamp(reader)
-	decoded.canceledClosings = closingSet(first.Reason)
+	decoded.canceledClosings = closingSet(first.Reason &^ hasOriginFlag)
 	decoded.Amount = int64(reader.Count(math.MaxInt64))
-	decoded.setKeys(reader.Bytes(), reader.Bytes())
+	from := reader.Bytes()
+	to := reader.Bytes()
+	var origin *command.Origin
+	if first.Reason&hasOriginFlag != 0 {
+		origin = new(command.ReadOrigin(reader))
+	}
+	decoded.setKeys(from, to, origin)
 	if !keys.IsWithinLimits(decoded.From, nil) || !keys.IsWithinLimits(decoded.To, nil) || id.KeyHash != command.HashKey(decoded.From) {
 		reader.Fail()
 	}
@@ -74,7 +85,7 @@ type debitTotals struct {
 
 // addDebit adds counted to the totals if sign is 1, and subtracts it if sign is -1.
 func (t *debitTotals) addDebit(counted *debit, sign int64) {
-	t.count, t.dataBytes = t.count+sign, t.dataBytes+sign*int64(debitDataBytes+len(counted.From)+len(counted.To))
+	t.count, t.dataBytes = t.count+sign, t.dataBytes+sign*int64(debitDataBytes+len(counted.From)+len(counted.To)+len(counted.creditOrigin))
 	amount := sign * counted.Amount
 	low, carry := bits.Add64(t.amountLow, uint64(amount), 0)
 	t.amountHigh, t.amountLow = t.amountHigh+uint64(amount>>63)+carry, low

@@ -13,6 +13,7 @@ import (
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/base/invariant"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/history"
 	"bunting.example/wqkv/internal/core/keys"
 	"bunting.example/wqkv/internal/core/outcome"
 )
@@ -94,7 +95,7 @@ func (s *State) ApplyClosing(request *command.Command, keyHash, version uint64, 
 	}
 	open := s.holds.byIdentity[digest.Identity]
 	if open != nil && open.isDue(s.clock.logged.Ms) {
-		s.returnHold(open, expiryFingerprint, version)
+		s.expireHold(open, version)
 		open = nil
 	}
 	first, isPending, isClosed := s.outcomes.FindFirstOutcome(&closing)
@@ -104,7 +105,7 @@ func (s *State) ApplyClosing(request *command.Command, keyHash, version uint64, 
 	case open != nil && !isPending && request.Kind == command.Capture:
 		s.captureHold(open, request, closing, version, result)
 	case open != nil && !isPending:
-		s.returnHold(open, voidFingerprint, version).FillResult(result)
+		s.returnHold(open, voidFingerprint, version, new(open.buildClosingCause(history.KindVoid, request))).FillResult(result)
 	case !isClosed && s.legacy != nil:
 		*result = s.legacy.CloseMissingHold(*request, digest)
 	case !isClosed:
@@ -167,7 +168,10 @@ func (s *State) captureHold(open *hold, request *command.Command, closing outcom
 		captured.Fingerprint = markWholeCapture(s.outcomes.DigestRequest(&explicit, open.KeyHash).Fingerprint)
 	}
 	s.closeHold(open)
-	captured.version, captured.balance = s.returnAmount(&open.debit, open.Amount-captured.Amount, version, 0)
+	cause := open.buildClosingCause(history.KindCapture, request)
+	cause.Amount = captured.Amount
+	captured.setKeys(open.From, open.To, s.selectStoredOrigin(&cause.Origin))
+	captured.version, captured.balance = s.returnAmount(&open.debit, open.Amount-captured.Amount, version, 0, &cause)
 	s.reportPending(s.transit.addTransfer(captured, destination), RelationSame, result)
 }
 
@@ -180,17 +184,21 @@ func (s *State) closeHold(open *hold) {
 	s.outcomes.RetainOutcome(&open.Digest, open.getOutcome())
 }
 
+func (s *State) expireHold(open *hold, version uint64) {
+	s.returnHold(open, expiryFingerprint, version, new(open.buildCause(history.KindHoldExpired)))
+}
+
 // returnHold closes a hold in favor of its source, and returns the outcome of that.
-func (s *State) returnHold(open *hold, fingerprint uint64, version uint64) outcome.First {
+func (s *State) returnHold(open *hold, fingerprint uint64, version uint64, cause *history.Cause) outcome.First {
 	s.closeHold(open)
 	first := outcome.First{Fingerprint: fingerprint}
-	first.Version, first.Balance = s.returnAmount(&open.debit, open.Amount, version, 0)
+	first.Version, first.Balance = s.returnAmount(&open.debit, open.Amount, version, 0, cause)
 	s.outcomes.RetainOutcome(&outcome.Digest{Identity: open.DeriveClosing(), RequestMs: outcome.Retained}, first)
 	return first
 }
 
 // returnAmount credits amount to the source of debited, or defers that. It returns the key's version and balance.
-func (s *State) returnAmount(debited *debit, amount int64, version uint64, lastRetryMs int64) (uint64, int64) {
+func (s *State) returnAmount(debited *debit, amount int64, version uint64, lastRetryMs int64, cause *history.Cause) (uint64, int64) {
 	if amount < 0 || amount > debited.Amount {
 		invariant.Failf("%d returns from a debit of %d", amount, debited.Amount)
 	}
@@ -199,12 +207,19 @@ func (s *State) returnAmount(debited *debit, amount int64, version uint64, lastR
 	switch {
 	case amount == 0:
 	case reason == command.ReasonNone && location.IsWritable():
-		s.keys.PutBalance(&location, debited.From, balance, version)
+		s.keys.PutBalance(&location, debited.From, balance, version, cause)
 		return version, balance
 	default:
 		digest := outcome.Digest{Identity: outcome.BuildRefundIdentity(version, debited.KeyHash), RequestMs: outcome.Retained}
 		retryMs := min(max(2*lastRetryMs, minRefundRetryMs), maxRefundRetryMs)
-		s.holds.addHold(&hold{debit: debit{Digest: digest, From: debited.From, Amount: amount}, timeoutMs: retryMs})
+		deferred := &hold{debit: debit{Digest: digest, From: debited.From, Amount: amount}, timeoutMs: retryMs}
+		if s.legacy == nil {
+			deferred.setKeys(debited.From, debited.To, &cause.Origin)
+		}
+		s.holds.addHold(deferred)
+	}
+	if lastRetryMs == 0 { // a retry that fails again is no step of the payment
+		s.keys.RecordStep(&location, debited.From, version, cause)
 	}
 	return location.GetVersion(), location.GetBalance()
 }
@@ -216,9 +231,9 @@ func (s *State) ApplyRelease(request *command.Command, keyHash, version uint64) 
 	case open == nil || open.KeyHash != keyHash || !open.isDue(s.clock.logged.Ms):
 	case open.IsRefund():
 		s.holds.removeHold(open)
-		s.returnAmount(&open.debit, open.Amount, version, open.timeoutMs)
+		s.returnAmount(&open.debit, open.Amount, version, open.timeoutMs, new(open.buildCause(history.KindRefund)))
 	default:
-		s.returnHold(open, expiryFingerprint, version)
+		s.expireHold(open, version)
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 type RecordOptions struct {
 	// MinClockMs is a lower bound on the present reading of the shard's clock, or 0. The logged one omits an outage that lasts.
 	MinClockMs int64
-	// OmitsExpiresAt selects the records of format version 4. They have a margin instead, by the wall time Now, and no first_sent_at.
+	// OmitsExpiresAt selects the records of format version 4. They have a margin instead, by the wall time Now, and no first_sent_at or origin.
 	OmitsExpiresAt bool
 	Now            WallTime
 }
@@ -24,6 +24,7 @@ func (s *View) YieldHoldRecords(yield func(stateformat.Record) bool, options Rec
 	s.yieldRestartedHolds(yield, options.MinClockMs, func(open, restarted *hold) {
 		if options.OmitsExpiresAt {
 			restarted.FirstSentMs = 0
+			restarted.creditOrigin = nil
 		}
 		limit := s.clock.getCaptureLimit(open)
 		switch {
@@ -63,6 +64,7 @@ func (s *View) YieldExportedHolds(yield func(stateformat.Record) bool) {
 	s.yieldRestartedHolds(yield, 0, func(_, restarted *hold) {
 		restarted.Fingerprint = 0
 		restarted.FirstSentMs = 0
+		restarted.creditOrigin = nil
 	})
 }
 

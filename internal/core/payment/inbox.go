@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/history"
 	"bunting.example/wqkv/internal/core/keys"
 	"bunting.example/wqkv/internal/core/outcome"
 )
@@ -73,7 +74,9 @@ func (s *State) ApplyCredit(request *command.Command, keyHash, version, snapshot
 		location := s.keys.FindKey(keyHash, request.Key)
 		balance, reason := keys.BuildCredit(request.Credit.Amount, false).Evaluate(&location)
 		if reason == command.ReasonNone {
-			s.keys.PutBalance(&location, request.Key, balance, version)
+			cause := history.Cause{Kind: history.KindTransferIn, Amount: request.Credit.Amount}
+			cause.Counterparty, cause.Origin = request.GetCreditOrigin()
+			s.keys.PutBalance(&location, request.Key, balance, version, &cause)
 		}
 		*answer = proof | creditAnswer(destinationReasons[reason]+1)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"bunting.example/wqkv/internal/base/invariant"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/history"
 	"bunting.example/wqkv/internal/core/keys"
 	"bunting.example/wqkv/internal/core/outcome"
 	"bunting.example/wqkv/internal/core/secret"
@@ -20,7 +21,7 @@ func TestBrokenInvariantsStopTheStore(t *testing.T) {
 			s.transit.removeTransfer(sent)
 		},
 		"hold closed twice":        func(s *State, _ *Transfer, open *hold) { s.closeHold(open); s.closeHold(open) },
-		"negative return":          func(s *State, sent *Transfer, _ *hold) { s.returnAmount(&sent.debit, -1, 9, 0) },
+		"negative return":          func(s *State, sent *Transfer, _ *hold) { s.returnAmount(&sent.debit, -1, 9, 0, nil) },
 		"more removed than added":  func(s *State, sent *Transfer, _ *hold) { sent.Amount++; s.transit.removeTransfer(sent) },
 		"amount changed":           func(_ *State, sent *Transfer, _ *hold) { sent.Amount-- },
 		"floor moved":              func(s *State, _ *Transfer, _ *hold) { s.transit.findOrAddOutbox(1).floor++ },
@@ -30,7 +31,7 @@ func TestBrokenInvariantsStopTheStore(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			secrets := new(secret.Ranges)
-			state := NewState(keys.NewState(secrets), outcome.NewState(secrets), nil)
+			state := NewState(keys.NewState(secrets, new(history.State)), outcome.NewState(secrets), nil)
 			sent := state.transit.addTransfer(debit{Digest: outcome.Digest{Identity: outcome.Identity{Hash: 1}}, Amount: 10}, 1)
 			state.openHold(debit{Digest: outcome.Digest{Identity: outcome.Identity{Hash: 2}, RequestMs: outcome.Retained}, Amount: 10}, &command.TransferArguments{HoldTimeoutMs: 5000}, new(command.Result))
 			state.OpenView()

@@ -18,6 +18,7 @@ import (
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/history"
 	"bunting.example/wqkv/internal/core/outcome"
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -52,7 +53,7 @@ func (t *transitState) stopLink(destination quorum.ShardID) {
 }
 
 // ApplyLinkReset executes a ResetLinks, and answers with a command.LinkReport.
-func (s *State) ApplyLinkReset(request *command.Command, result *command.Result) {
+func (s *State) ApplyLinkReset(request *command.Command, version uint64, result *command.Result) {
 	reset, err := command.DecodeLinkReset(request.Value)
 	if err != nil {
 		result.SetError(command.StatusInvalid, "the reset of links is malformed")
@@ -61,6 +62,8 @@ func (s *State) ApplyLinkReset(request *command.Command, result *command.Result)
 	for _, delivery := range reset.WriteOffs {
 		if doubted := s.FindTransfer(delivery.Peer, delivery.Sequence); doubted != nil && doubted.Suspension == command.SuspensionInDoubt {
 			s.finishTransfer(doubted, outcome.First{Fingerprint: doubted.Fingerprint, Reason: command.ReasonExpired}, true)
+			location := s.keys.FindKey(doubted.KeyHash, doubted.From)
+			s.keys.RecordStep(&location, doubted.From, version, new(doubted.buildCause(history.KindWriteOff)))
 			if reset.KeepsWriteOffs {
 				s.writtenOff = append(s.writtenOff, doubted.buildReport())
 			}

@@ -75,5 +75,5 @@ func TestSparseLinksHaveTheFloorsOfAnArray(t *testing.T) {
 func resetAllLinks(s *kvtest.Shard, epoch command.LinkEpoch, shardCount uint32) {
 	reset := command.LinkReset{Epoch: epoch}.BuildCommand()
 	reset.ShardCount = shardCount
-	s.GetPayments().ApplyLinkReset(&reset, new(command.Result))
+	s.GetPayments().ApplyLinkReset(&reset, 1, new(command.Result))
 }

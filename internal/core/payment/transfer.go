@@ -20,6 +20,7 @@ import (
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/base/invariant"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/history"
 	"bunting.example/wqkv/internal/core/keys"
 	"bunting.example/wqkv/internal/core/outcome"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -56,7 +57,11 @@ func (t *Transfer) BuildCredit(source quorum.ShardID, floor uint64) command.Comm
 	if t.stampMs != 0 {
 		delivery.StampMs, delivery.IdentityHash = t.stampMs, t.Hash
 	}
-	return command.Command{Kind: command.Credit, Key: t.To, Credit: command.CreditArguments{Amount: t.Amount, Delivery: delivery}}
+	credit := command.Command{Kind: command.Credit, Key: t.To, Credit: command.CreditArguments{Amount: t.Amount, Delivery: delivery}}
+	if t.creditOrigin != nil {
+		credit.SetCreditOrigin(t.creditOrigin)
+	}
+	return credit
 }
 
 // IsDeliveredBy reports whether delivery, which has the sequence of t, is that of a credit of t.
@@ -235,9 +240,15 @@ func (s *State) ApplyTransfer(request *command.Command, digest outcome.Digest, v
 	if request.Transfer.HoldTimeoutMs == 0 && !s.admitTransfer(destination, result) {
 		return
 	}
-	s.keys.PutBalance(&location, request.Key, balance, version)
+	cause := history.Cause{
+		Kind: history.KindTransferOut, Counterparty: request.Transfer.Destination, Amount: request.Transfer.Amount, Origin: request.GetOrigin(),
+	}
+	if request.Transfer.HoldTimeoutMs > 0 {
+		cause.Kind = history.KindHold
+	}
+	s.keys.PutBalance(&location, request.Key, balance, version, &cause)
 	debited := debit{Digest: digest, Amount: request.Transfer.Amount, version: version, balance: balance}
-	debited.setKeys(request.Key, request.Transfer.Destination)
+	debited.setKeys(request.Key, request.Transfer.Destination, s.selectStoredOrigin(&cause.Origin))
 	if request.Transfer.HoldTimeoutMs > 0 {
 		s.openHold(debited, &request.Transfer, result)
 	} else {
@@ -267,7 +278,9 @@ func (s *State) ApplyRefund(delivery command.Delivery, keyHash, version uint64, 
 		return
 	}
 	first := outcome.First{Fingerprint: refused.Fingerprint, Reason: delivery.Reason}
-	first.Version, first.Balance = s.returnAmount(&refused.debit, refused.Amount, version, 0)
+	cause := refused.buildCause(history.KindRefund)
+	cause.Reason = delivery.Reason
+	first.Version, first.Balance = s.returnAmount(&refused.debit, refused.Amount, version, 0, &cause)
 	s.finishTransfer(refused, first, delivery.IsUnanswered)
 	s.raiseFloor(refused.Destination)
 	first.FillResult(result)

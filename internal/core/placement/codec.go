@@ -60,6 +60,7 @@ func (m *Map) EncodeFor(readerVersion protocol.Version) []byte {
 		dst = binary.AppendVarint(dst, int64(m.MaxConcurrentMoves))
 		dst = codec.AppendBool(dst, m.RequiresFirstSend)
 		dst = codec.AppendBool(dst, m.IsReadOnly)
+		dst = binary.AppendVarint(dst, int64(m.HistoryRetention))
 	}
 	return dst
 }
@@ -121,6 +122,7 @@ func Decode(data []byte) (*Map, error) {
 		m.MaxConcurrentMoves = int(reader.Varint())
 		m.RequiresFirstSend = reader.Bool()
 		m.IsReadOnly = reader.Bool()
+		m.HistoryRetention = time.Duration(reader.Varint())
 	}
 	if m.Version == 0 || m.CountDataShards() < 1 || len(m.nodeIndex) != len(m.Nodes) || m.FindNode(0) != nil {
 		reader.Fail()

@@ -14,6 +14,7 @@ const (
 	MaxFiniteRetention = 100 * 365 * 24 * time.Hour
 
 	unlimitedText = "unlimited"
+	offText       = "off"
 )
 
 // ParseIdempotencyRetention reverses FormatRetention.
@@ -32,6 +33,26 @@ func ParseIdempotencyRetention(text string) (time.Duration, error) {
 func FormatRetention(retention time.Duration) string {
 	if retention == UnlimitedRetention {
 		return unlimitedText
+	}
+	return retention.String()
+}
+
+// ParseHistoryRetention reverses FormatHistoryRetention.
+func ParseHistoryRetention(text string) (time.Duration, error) {
+	if text == offText {
+		return 0, nil
+	}
+	retention, err := time.ParseDuration(text)
+	if err != nil || retention < time.Second || retention > MaxFiniteRetention {
+		return 0, fmt.Errorf("value is %.64q, expected %s or a duration such as 720h, from 1s to 100 years", text, offText)
+	}
+	return retention, nil
+}
+
+// FormatHistoryRetention returns the text that operators read and write.
+func FormatHistoryRetention(retention time.Duration) string {
+	if retention == 0 {
+		return offText
 	}
 	return retention.String()
 }

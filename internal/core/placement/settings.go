@@ -12,8 +12,10 @@ const (
 	DefaultCellSize             = 15
 	DefaultRequestRetention     = 10 * time.Minute
 	DefaultIdempotencyRetention = 24 * time.Hour
-	DefaultRebuildDelay         = time.Minute
-	DefaultMaxConcurrentMoves   = 2
+	// DefaultHistoryRetention is what init selects. Zero is off, as in an upgraded cluster.
+	DefaultHistoryRetention   time.Duration = 0
+	DefaultRebuildDelay                     = time.Minute
+	DefaultMaxConcurrentMoves               = 2
 )
 
 // The values of Settings.APIVersion.
@@ -76,6 +78,8 @@ type Settings struct {
 	RequiresFirstSend bool
 	// IsReadOnly refuses new writes. Resends, settlements and reads continue.
 	IsReadOnly bool
+	// HistoryRetention is how long the record of a change is kept, or 0 if history is off.
+	HistoryRetention time.Duration
 }
 
 const pausedMoves = -1
@@ -123,6 +127,8 @@ func (s Settings) validate() error {
 		return fmt.Errorf("request_retention is %v, expected at least 1s", s.RequestRetention)
 	case s.GetIdempotencyRetention() < time.Second:
 		return fmt.Errorf("idempotency_retention is %v, expected at least 1s", s.IdempotencyRetention)
+	case s.HistoryRetention != 0 && (s.HistoryRetention < time.Second || s.HistoryRetention > MaxFiniteRetention):
+		return fmt.Errorf("history_retention is %v, expected off, or 1s to 100 years", s.HistoryRetention)
 	case s.RebuildDelay < 0:
 		return fmt.Errorf("rebuild delay is %v, expected a positive duration", s.RebuildDelay)
 	}

@@ -65,5 +65,13 @@ func checkShorterRetentions(current, next Settings) error {
 		consequences = append(consequences, fmt.Errorf("shortening request_retention from %v to %v deletes older outcomes, "+
 			"so their resends are refused as expired", current.RequestRetention, next.RequestRetention))
 	}
+	if next.HistoryRetention < current.HistoryRetention {
+		deleted := "older changes"
+		if next.HistoryRetention == 0 {
+			deleted = "all history"
+		}
+		consequences = append(consequences, fmt.Errorf("shortening history_retention from %v to %s deletes %s, permanently, "+
+			"so statements lack them and the feed refuses their cursors", current.HistoryRetention, FormatHistoryRetention(next.HistoryRetention), deleted))
+	}
 	return errors.Join(consequences...)
 }

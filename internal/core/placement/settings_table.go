@@ -100,6 +100,16 @@ var settingTable = []Setting{
 		},
 	},
 	{
+		Name:        "history_retention",
+		Description: "how long changes are kept for statements and the feed: off, or a duration",
+		GetValue:    func(m *Map) any { return FormatHistoryRetention(m.HistoryRetention) },
+		minVersion:  protocol.Version5,
+		setValue: func(settings *Settings, text string) (err error) {
+			settings.HistoryRetention, err = ParseHistoryRetention(text)
+			return err
+		},
+	},
+	{
 		Name:        "read_only",
 		Description: "refuse new writes; reads, resends, captures and voids continue",
 		GetValue:    func(m *Map) any { return m.IsReadOnly },

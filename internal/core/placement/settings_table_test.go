@@ -35,6 +35,7 @@ func TestEveryChangeableSettingIsEncoded(t *testing.T) {
 	values := map[string]string{
 		"api_version": "4", "max_concurrent_moves": "0", "rebuild_delay": "1h30m0s", "read_only": "true",
 		"idempotency_retention": "720h0m0s", "request_retention": "1h0m0s", "require_first_sent_at": "true",
+		"history_retention": "48h0m0s",
 	}
 	original := buildSettingsMap(t, protocol.Latest)
 	changed, err := original.ChangeSettings(values, true)

@@ -23,6 +23,7 @@ func (a *application) NoteStepDown() {
 	a.clock.lastIndex, a.clock.query = 0, clockQuery{}
 	a.isSecretLogged = false
 	a.versionEntry = versionEntry{}
+	a.historySettingIndex = 0
 }
 
 func (a *application) DiscardState() { (*Shard)(a).replaceStore(Checkpoint{}) }

@@ -220,7 +220,7 @@ func (s *Shard) proposeRefund(refused *delivery) {
 			SnapshotNumber: s.deliveries.snapshotNumber,
 		},
 	}.BuildCommand(refused.From)
-	refused.state, refused.entryIndex = deliveryProposed, s.replica.Propose(refund.AppendTo(nil))
+	refused.state, refused.entryIndex = deliveryProposed, s.replica.Propose(s.addChangeTime(refund.AppendTo(nil)))
 }
 
 // tickDeliveries forgets the settled transfers, adopts those without a delivery, resends, and proposes the settlements.

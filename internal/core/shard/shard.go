@@ -60,6 +60,7 @@ type Env struct {
 	DataShardCount int
 	Secret         secret.Secret
 	WriteSettings  WriteSettings
+	History        HistorySetting
 	// PendingRequests and PendingBytes measure the requests that are submitted and not answered.
 	PendingRequests, PendingBytes int
 	// CreditsInFlight counts the calls of Host.SendCredit without a result. The driver decrements it.
@@ -83,6 +84,8 @@ type Env struct {
 	credit command.Command
 	// checkedBody is the result of the last checkWrite.
 	checkedBody []byte
+	// timedBody is that of the last addChangeTime.
+	timedBody []byte
 }
 
 // Shard is one node's copy of a shard.
@@ -106,6 +109,8 @@ type Shard struct {
 	// isSecretLogged means that this leader's log gives every key a secret.
 	isSecretLogged bool
 	versionEntry   versionEntry
+	// historySettingIndex is that of this leader's last SetHistory, or 0.
+	historySettingIndex uint64
 	reads
 	writes
 }
@@ -159,6 +164,7 @@ func (s *Shard) Flush() {
 		s.applyEntries()
 	}
 	s.proposeVersion()
+	s.proposeHistorySetting()
 	if s.files.IsDue() {
 		s.observeFiles()
 		s.files.Advance()

@@ -68,6 +68,9 @@ func (c *cluster) callRouter(r *routerHost, called *operation, timeout time.Dura
 	isRead, oldestState, deadline, isDone := called.command.Kind.IsRead(), len(called.key.states)-1, c.now+timeout, false
 	if !isRead {
 		c.routedWrites[string(called.body)] = called
+		annotated := called.command // as the router sends it from protocol version 5
+		annotated.AnnotateIdentity()
+		c.routedWrites[string(annotated.AppendTo(nil))] = called
 	}
 	return r.submit(called.key.shard.id, &called.command, timeout, func(result *command.Result) {
 		c.count(routerCountNames[result.Status])

@@ -1,0 +1,56 @@
+package shard
+
+// The leader logs history_retention, and adds its time to each entry that can get a record. Apply reads neither a map nor a clock.
+
+import (
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// HistorySetting is history_retention by the node's map, which may be older than a shard's log.
+type HistorySetting struct {
+	// RetentionMs is 0 if history is off.
+	RetentionMs int64
+	MapVersion  uint64
+}
+
+// proposeHistorySetting logs a SetHistory if this replica leads and one is due. It precedes each write, so that a new
+// cluster records its first.
+func (s *Shard) proposeHistorySetting() {
+	if !s.IsLeader() || s.historySettingIndex > s.GetAppliedIndex() || s.GetShard() == quorum.SystemShard {
+		return
+	}
+	setting := command.SetHistoryArguments{RetentionMs: s.env.History.RetentionMs, MapVersion: s.env.History.MapVersion}
+	if s.machine.getStore().GetHistory().NeedsSetting(setting) && s.getVersion() >= protocol.Version5 && s.canProposeChange() {
+		setting.UnixMs = s.readChangeTimeMs()
+		s.historySettingIndex = s.replica.Propose(new(setting.BuildCommand()).AppendTo(nil))
+	}
+}
+
+// readChangeTimeMs returns the leader's wall time, within the bounds that the other nodes' clocks allow.
+func (s *Shard) readChangeTimeMs() int64 {
+	now := s.env.Host.ReadWallTime()
+	return min(max(now.OwnMs, now.EarliestMs), now.LatestMs)
+}
+
+// addChangeTime returns the entry for an encoded command, which is valid until the next call.
+// A shard without history logs no time.
+func (s *Shard) addChangeTime(body []byte) []byte {
+	isRecorded := s.machine.getStore().GetHistory().IsEnabled() || s.historySettingIndex > s.GetAppliedIndex()
+	if !isRecorded || !command.PeekKind(body).ChangesSnapshot() {
+		return body
+	}
+	s.env.timedBody = command.AppendTimed(s.env.timedBody[:0], body, s.readChangeTimeMs())
+	return s.env.timedBody
+}
+
+// findClockDeadline returns the lowest ClockMs at which an Advance has an effect on store, if there is one.
+func findClockDeadline(store *kv.Store, idempotencyRetentionMs int64) (deadlineMs int64, hasDeadline bool) {
+	deadlineMs, hasDeadline = store.GetPayments().GetNextDeadlineMs(idempotencyRetentionMs)
+	if historyMs, ok := store.GetHistory().GetNextDeadlineMs(); ok && !store.IsRestoring() {
+		return min(deadlineMs, historyMs), true
+	}
+	return deadlineMs, hasDeadline
+}
