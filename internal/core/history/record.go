@@ -163,7 +163,8 @@ func (r *Record) appendBody(dst []byte) []byte {
 		dst = codec.AppendBytes(dst, r.Counterparty)
 		dst = append(binary.AppendUvarint(dst, uint64(r.Amount)), byte(r.Reason))
 	}
-	return r.Origin.AppendTo(dst)
+	origin := &r.Origin
+	return origin.AppendTo(dst)
 }
 
 // readBody sets the fields that appendBody wrote, and fails reader if they are those of no possible record.

@@ -135,6 +135,9 @@ func (p *process) readAttempts() {
 		if submitted.body != nil {
 			body = submitted.body
 		}
+		if p.refuseNewerCommand(engine.Ticket(len(p.attempts)), body) {
+			return true
+		}
 		p.engine.Submit(engine.Request{
 			Ticket: engine.Ticket(len(p.attempts)), Client: submitted.client, Shard: request.key.shard.id, KeyHash: request.key.hash, Body: body,
 		})

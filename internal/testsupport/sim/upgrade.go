@@ -10,6 +10,7 @@ import (
 
 	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/engine"
 )
 
 // One seed in upgradeSeedInterval starts at the previous version. The interval is prime, so these seeds include all other kinds.
@@ -25,6 +26,20 @@ func (c *cluster) scheduleUpgrade() {
 	if c.raisesVersion {
 		c.schedule(c.drawDuration(c.faultDuration), c.raiseProtocolVersion)
 	}
+}
+
+// refuseNewerCommand answers a command that the process's map is too old for, as package node does, and reports whether it has.
+func (p *process) refuseNewerCommand(ticket engine.Ticket, body []byte) bool {
+	if p.clusterMap == nil || p.clusterMap.Supports(protocol.Latest) {
+		return false
+	}
+	var request command.Command
+	if request.Decode(body) != nil || p.clusterMap.Supports(request.GetMinVersion()) {
+		return false
+	}
+	p.cluster.count("command refused by a node with an older map")
+	p.Respond(ticket, request.RefuseVersion(p.clusterMap.ProtocolVersion))
+	return true
 }
 
 // checkVersion precedes the execution of a committed command.
