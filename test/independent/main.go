@@ -10,7 +10,6 @@ import (
 	"log"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"regexp"
@@ -19,6 +18,7 @@ import (
 	"sync"
 	"syscall"
 
+	"bunting.example/independent/cluster"
 	"bunting.example/independent/record"
 )
 
@@ -101,23 +101,13 @@ func (o *options) prepareFiles() (err error) {
 	if o.outputDirectory, err = filepath.Abs(o.outputDirectory); err != nil {
 		return err
 	}
-	var commands [][]string
 	if o.binary == "" {
-		o.binary = filepath.Join(o.outputDirectory, "wqkv")
-		commands = append(commands, []string{"go", "build", "-C", repositoryRoot, "-o", o.binary, "./cmd/wqkv"})
-	}
-	if o.phasePattern.MatchString("upgrade") {
-		o.releasedBinary = filepath.Join(o.outputDirectory, "wqkv-"+releasedCommit)
-		source, archive := o.releasedBinary+"-source", o.releasedBinary+".tar"
-		commands = append(commands,
-			[]string{"git", "-C", repositoryRoot, "archive", "--prefix", filepath.Base(source) + "/", "-o", archive, releasedCommit},
-			[]string{"tar", "-xf", archive, "-C", o.outputDirectory},
-			[]string{"go", "build", "-C", source, "-trimpath", "-buildvcs=false", "-o", o.releasedBinary, "./cmd/wqkv"})
-	}
-	for _, command := range commands {
-		if output, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
-			return fmt.Errorf("%v, which must run in test/independent: %w: %s", command, err, output)
+		if o.binary, err = cluster.BuildCheckout(repositoryRoot, o.outputDirectory); err != nil {
+			return err
 		}
 	}
-	return nil
+	if o.phasePattern.MatchString("upgrade") {
+		o.releasedBinary, err = cluster.BuildRelease(repositoryRoot, releasedCommit, o.outputDirectory)
+	}
+	return err
 }

@@ -134,8 +134,7 @@ func (r *run) runSideCluster(ctx context.Context, name string, nodeCount int, in
 }
 
 func (r *run) setUp() (err error) {
-	// A loopback address of its own keeps other programs off the port of a killed node.
-	config := cluster.Config{Binary: r.binary, Host: fmt.Sprintf("127.%d.%d.%d", 1+rand.N(254), rand.N(256), 1+rand.N(254)), BasePort: basePort,
+	config := cluster.Config{Binary: r.binary, Host: cluster.PickHost(), BasePort: basePort,
 		Directory: r.getPath("foreign"), NodeCount: 5, ReplicaCount: 5, ShardCount: r.shardCount}
 	if r.foreignCluster, err = cluster.Create(r.ctx, config); err != nil {
 		return err

@@ -6,8 +6,8 @@ import (
 	"bunting.example/independent/record"
 )
 
-// isSameOutcome compares two final answers to one write, in the fields that every interface returns.
-func isSameOutcome(method record.Method, a, b record.Response) bool {
+// IsSameOutcome compares two final answers to one write, in the fields that every interface returns.
+func IsSameOutcome(method record.Method, a, b record.Response) bool {
 	switch {
 	case a.Applied != b.Applied || a.Reason != b.Reason:
 		return false
@@ -28,7 +28,7 @@ func checkRepeats(hasIdempotencyKey bool) func(*history, *Result) {
 			}
 			for _, answer := range w.answers[min(1, len(w.answers)):] {
 				result.Count++
-				if !isSameOutcome(w.Method, w.outcome, answer.Response) {
+				if !IsSameOutcome(w.Method, w.outcome, answer.Response) {
 					result.addViolation("%v differs from the first outcome %v", answer, w.answers[0])
 				}
 			}
@@ -87,7 +87,7 @@ func checkResolves(h *history, result *Result) {
 			case "pending":
 				isValid = (w.Method == record.Transfer || w.IsCloser()) && call.Start <= w.End
 			}
-			if !isValid || slices.Contains(w.answers, call) && !isSameOutcome(w.Method, w.outcome, call.Response) {
+			if !isValid || slices.Contains(w.answers, call) && !IsSameOutcome(w.Method, w.outcome, call.Response) {
 				result.addViolation("%v does not describe %v, which is within its retention", call, w)
 			}
 		}

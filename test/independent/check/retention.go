@@ -21,7 +21,7 @@ func checkShortRetention(hasIdempotencyKey bool) func(*history, *Result) {
 				result.Count++
 			}
 			for _, answer := range slices.Concat(w.answers, w.cancellations) {
-				if w.outcome.Applied && !isSameOutcome(w.Method, w.outcome, answer.Response) || w.outcome.Reason == "canceled" && answer.Applied {
+				if w.outcome.Applied && !IsSameOutcome(w.Method, w.outcome, answer.Response) || w.outcome.Reason == "canceled" && answer.Applied {
 					result.addViolation("%v differs from the first outcome of %v", answer, w)
 				}
 			}

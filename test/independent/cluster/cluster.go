@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -27,6 +28,13 @@ type Config struct {
 	NodeCount, ReplicaCount, ShardCount int
 	// InitFlags are further flags of `wqkv init`.
 	InitFlags []string
+	// ServerEnvironment has further settings of each node, which override the others.
+	ServerEnvironment []string
+}
+
+// PickHost returns a random loopback address, which keeps other programs off the port of a killed node.
+func PickHost() string {
+	return fmt.Sprintf("127.%d.%d.%d", 1+rand.N(254), rand.N(256), 1+rand.N(254))
 }
 
 // Node is a server process.
@@ -100,7 +108,8 @@ func (c *Cluster) defineNode(name string) *Node {
 	// The small log makes checkpoints and state copies happen within a run.
 	node.Process = c.defineProcess(name, number, "server", "--name", name, "--data-dir", node.dataDirectory,
 		"--enable-fault-injection", "--min-log-size", "4MiB")
-	node.environment = []string{"WQKV_RUNTIME_DIR=" + node.runtimeDirectory}
+	// The small tail does that for archive files. An earlier release ignores the variable, and would refuse the flag.
+	node.environment = append([]string{"WQKV_RUNTIME_DIR=" + node.runtimeDirectory, "WQKV_ARCHIVE_TAIL_SIZE=16KiB"}, c.ServerEnvironment...)
 	c.createdNodes = append(c.createdNodes, node)
 	return node
 }
@@ -162,7 +171,7 @@ func (c *Cluster) RunCommand(ctx context.Context, arguments ...string) ([]byte, 
 	command.Stderr = &stderr
 	output, err := command.Output()
 	if err != nil {
-		return output, fmt.Errorf("wqkv %s: %w: %s %q", strings.Join(arguments, " "), err, output, stderr.Bytes()[max(0, stderr.Len()-400):])
+		return output, fmt.Errorf("wqkv %s: %w: %s %q", strings.Join(arguments, " "), err, output, stderr.Bytes()[max(0, stderr.Len()-1000):])
 	}
 	return output, nil
 }

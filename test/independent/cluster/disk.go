@@ -38,6 +38,11 @@ func (n *Node) RollBackDisk(image DiskImage) error {
 	return err
 }
 
+// ListArchiveFiles returns the paths of the node's archive files.
+func (n *Node) ListArchiveFiles() ([]string, error) {
+	return filepath.Glob(filepath.Join(n.dataDirectory, "archive", "*"))
+}
+
 // WipeDisk deletes the data directory of a stopped node.
 func (n *Node) WipeDisk() error {
 	return os.RemoveAll(n.dataDirectory)

@@ -1,0 +1,115 @@
+package resends
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"bunting.example/independent/cluster"
+	api "bunting.example/wqkv/api/wqkv/v1"
+)
+
+func TestFilesWithoutCopy(t *testing.T) {
+	runWithReplicas(t, 5, func(t *testing.T, replicaCount int) {
+		c := startCluster(t, newConfig(t, "cluster", replicaCount))
+		l := c.openLedger("payments")
+		l.writePayments(800)
+		c.waitForIdleArchive()
+		c.runCommand("backup", c.getPath("base"))
+		cluster.KillNodes(c.ListMembers())
+		c.loseLargestFiles()
+		requireNoError(t, c.Heal(t.Context(), recoveryTimeout))
+		status := c.waitForStatus("an unavailable file in each shard", func(status *api.ClusterStatus) bool {
+			return len(status.UnavailableFiles) == c.ShardCount
+		})
+		l.requireUnavailableOutcomes()
+
+		c.requireCommandError("has a good copy of archive file", "backup", c.getPath("incomplete"))
+		c.runCommand("backup", "--salvage", c.getPath("repaired"), "--base", c.getPath("base"))
+		l.verifyRestore(c.getPath("repaired"), 2)
+		c.runCommand("backup", "--salvage", c.getPath("salvaged"))
+		l.allowsForgetting = true
+		l.isAlwaysDated = true
+		l.verifyRestore(c.getPath("salvaged"), 4)
+
+		wiped := c.shuffleMembers()[0]
+		cluster.KillNodes([]*cluster.Node{wiped})
+		c.requireCommandError("may have a good copy", "recover", "drop-file", status.UnavailableFiles[0].Name, "--confirm")
+		requireNoError(t, wiped.WipeDisk())
+		requireNoError(t, c.Heal(t.Context(), recoveryTimeout))
+		for _, file := range status.UnavailableFiles {
+			c.runCommand("recover", "drop-file", file.Name, "--confirm")
+		}
+		c.heal()
+		l.writePayments(400)
+		l.verify()
+		if l.forgottenCount.Load() == 0 {
+			t.Fatal("no resend was refused, expected those of the dropped files to be")
+		}
+	})
+}
+
+// requireUnavailableOutcomes sends every write once. Each must get its first outcome or be refused, and some must be.
+func (l *ledger) requireUnavailableOutcomes() {
+	l.cluster.t.Helper()
+	isRefused := make([]bool, len(l.writes))
+	l.runConcurrently(len(l.writes), func(index int) error {
+		write := l.writes[index]
+		response := l.cluster.send(write.request)
+		isRefused[index] = strings.Contains(response.Message, "recover drop-file")
+		if response.Code == "" && !isFirstOutcome(write, response) {
+			return fmt.Errorf("the resend %+v got %+v, expected a refusal or the first outcome %+v", write.request, response, write.outcome)
+		}
+		return nil
+	})
+	if !slices.Contains(isRefused, true) {
+		l.cluster.t.Fatal("no resend was refused for an unreadable file")
+	}
+}
+
+// Files lose all copies directly after writes, and so often as the input or the output of a merge in progress.
+func TestDropsDuringMerges(t *testing.T) {
+	runWithReplicas(t, onlyInFullRun, func(t *testing.T, replicaCount int) {
+		c := startCluster(t, newConfig(t, "cluster", replicaCount))
+		l := c.openLedger("payments")
+		l.allowsForgetting = true
+		for range 4 {
+			l.writePayments(500 + rand.N(1000))
+			cluster.KillNodes(c.ListMembers())
+			for _, paths := range c.findIntactCopies() {
+				if rand.N(4) == 0 {
+					for _, path := range paths {
+						c.damageFile(path)
+					}
+				}
+			}
+			requireNoError(t, c.Heal(t.Context(), recoveryTimeout))
+			c.waitUntil(c.dropUnavailableFiles)
+			l.isAlwaysDated = true
+			// The period of a dropped file is rounded up to whole seconds, and new writes must be later.
+			time.Sleep(2 * time.Second)
+		}
+		l.writePayments(500)
+		l.verify()
+		c.runCommand("backup", c.getPath("dropped"))
+		l.verifyRestore(c.getPath("dropped"), 1)
+	})
+}
+
+// dropUnavailableFiles drops those that the status has by now, and succeeds once a backup has read all others.
+func (c *testCluster) dropUnavailableFiles() error {
+	status, err := c.GetStatus(c.t.Context())
+	for _, file := range status.UnavailableFiles {
+		_, dropError := c.RunCommand(c.t.Context(), "recover", "drop-file", file.Name, "--confirm")
+		err = errors.Join(err, dropError)
+	}
+	if err == nil {
+		_, err = c.RunCommand(c.t.Context(), "backup", c.getPath("probe"))
+	}
+	return errors.Join(err, os.RemoveAll(c.getPath("probe")))
+}
