@@ -56,6 +56,8 @@ Dropping a file that fast clocks have dated also leaves a horizon in the future.
 ## Holds
 
 A capture's record is written when its transfer settles, which may be several tails after its hold's. `Freeze` copies the hold's record into each new tail meanwhile, and those bytes do not count toward the tail's size: with a tiny limit they would be frozen forever.
+Merges keep every copy, so each check of that hold had them all: 500 records after 500 tails, and about 700 KB per repeated `Capture` after a day at the merchant's rate of tails (computed). A check now omits repeats.
+The copies still cost disk space and reads. Dropping them in a merge would end the comparison of a merged file's sum with its inputs'.
 
 `DropFile` can take the closing and leave an older copy of the hold. A repeated `Capture` was then rejected as `hold_not_found`, although it had paid. The first fix answered `expired` whenever any horizon covered the hold,
 and the property test of transfers found that a restore then changed a final `hold_not_found`. Only the horizon of removed records counts now.

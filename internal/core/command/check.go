@@ -5,6 +5,7 @@ package command
 // then the hash and the body of each record.
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 
@@ -23,7 +24,13 @@ type Check struct {
 var errCheckedByCaller = errors.New("the command has a check of the archive, which only a shard's leader may add")
 
 // AddRecord copies a record that was found. Those of one hash must arrive newest first.
+// It omits a repeat, which changes no answer: a hold has one in every tail for as long as its capture is in transit.
 func (c *Check) AddRecord(record archive.Record) {
+	for added := range c.IterateRecords {
+		if added.Hash == record.Hash && bytes.Equal(added.Body, record.Body) {
+			return
+		}
+	}
 	c.records = codec.AppendBytes(codec.AppendUint64(c.records, record.Hash), record.Body)
 }
 

@@ -104,6 +104,33 @@ func TestHoldStaysWithCaptureThatSettlesInLaterTail(t *testing.T) {
 	c.ExpectValues("a", "900", "b", "100")
 }
 
+func TestCheckOfStalledCaptureDoesNotGrow(t *testing.T) {
+	c := newTimedCluster(t)
+	hold := kvtest.WithKey("hold", kvtest.BuildTransfer("a", "b", 100, yearMs))
+	capture := kvtest.DeriveCommand(command.Capture, hold, 0)
+	c.ExpectOutcome(hold, "applied")
+	c.ExpectOutcome(capture, "transfer_pending")
+	// The copies of the hold's record fill several pages of the merged file.
+	const tailCount = 500
+	buildAdd := func(index int) command.Command { return kvtest.WithKey(fmt.Sprint(index), kvtest.BuildAdd("a", 1)) }
+	for index := range tailCount {
+		c.ExpectOutcome(buildAdd(index), "applied")
+		c.archiveTail()
+	}
+	c.Shards[0].MergeAllFiles()
+	check := c.Shards[0].CheckWrite(capture)
+	recordCount := len(slices.Collect(check.IterateRecords))
+	if recordCount != 1 {
+		t.Errorf("the check has %d records after %d tails, expected 1", recordCount, tailCount)
+	}
+	c.DeliverTransfers()
+	c.ExpectOutcome(capture, "applied")
+	for index := range tailCount {
+		c.ExpectOutcome(buildAdd(index), "applied")
+	}
+	c.ExpectValues("a", fmt.Sprint(900+tailCount), "b", "100")
+}
+
 func TestLossOfEitherRecordOfCapturedHoldGivesNoWrongAnswer(t *testing.T) {
 	c := newTimedCluster(t)
 	hold := buildDated("hold", c.getTimeMs(), kvtest.BuildTransfer("a", "b", 100, yearMs))
