@@ -59,12 +59,21 @@ func TestRequiredFirstSendRefusesOnlyNewUndatedWrites(t *testing.T) {
 	t.Parallel()
 	c := startPaymentClusterAt(t, protocol.Version5)
 	c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement("earlier")), command.StatusOK)
+	hold := c.buildPayment(command.Transfer, "hold")
+	hold.Transfer.HoldTimeoutMs = time.Hour.Milliseconds()
+	c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK)
 	c.Advance(time.Second)
 
 	c.changeSettings(func(settings *placement.Settings) { settings.RequiresFirstSend = true }, allNodes...)
 	write := c.buildKeyedIncrement("new")
 	c.expectFirstSendRefusal(1, write)
 	c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement("earlier")), command.StatusOK)
+	c.ExpectStatus(c.submitByKey(1, c.buildPayment(command.Void, "hold")), command.StatusOK)
+	withRequestID := write
+	withRequestID.Flags &^= command.FlagIdempotencyKey
+	withRequestID.RequestID = command.BuildRequestID(c.getUnixMs(), 0, 1)
+	withRequestID.Add.Delta = 0
+	c.ExpectStatus(c.submitByKey(1, withRequestID), command.StatusOK)
 	write.FirstSentMs = c.getUnixMs()
 	if result := c.ExpectStatus(c.submitByKey(1, write), command.StatusOK); result.Balance != 102 {
 		t.Errorf("the balance is %d after two writes, expected 102", result.Balance)
