@@ -46,8 +46,8 @@ No wrong answer and no lost file.
 
 | Seen | Cause | Result |
 |---|---|---|
-| A keeper deleted a file of a backup's savepoint, in 1 of 320 directed seeds | An export leased the savepoint first, which ended its pin, and a merge ended before the backup's lease. The backup would have started again | Fixed: a savepoint pins its files for its first 30 s |
-| The same, in another | The keeper was already deleting an orphan that another builder then added under the same name | The oracle was wrong. Files are named by content, so one can return |
+| A keeper deleted a file of a backup's savepoint, in 4 of 40,000 seeds and 1 of 320 directed ones | An export leased the savepoint first, which ended its pin, and a merge ended before the backup's lease. The backup would have started again | Fixed: a savepoint pins its files for its first 30 s |
+| The same, in 1 of each | The keeper was already deleting an orphan that another builder then added under the same name | The oracle was wrong. Files are named by content, so one can return |
 | An `AddFile` without a quorum, 2 of 2,000 | A crash interrupted a save after its rename, and the next process listed the file | The oracle was wrong |
 | The same, 1 of 20,000 | An injected disk error failed a deletion. The node verified the copy that remained, and reported it for the next task | The oracle was wrong: it counted the attempt as a deletion |
 | Files left on a node, or missing from a member, in 1 seed of 25 | Forced tables omit intended members, which keep their files, and add others, which count as substitutes | As designed |
