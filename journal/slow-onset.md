@@ -196,7 +196,10 @@ Simulated, ten seeds, no failed call. Cells are the median and the worst seed.
 | `onset-4-of-9` | 2,530, 2,556 | 2,700 | 4 |
 | `onset-4-disks` | 2,384, 2,462 | 2,700 | 4 |
 
-On processes at a load average of 100, with a healthy write p99 of 57 to 232 ms, `onset-3-of-9` took 1,253, 1,458 and 1,647 ms. No run was on a quiet machine, or with a large archive.
+On processes at a load average of 100, with a healthy write p99 of 57 to 232 ms, `onset-3-of-9` took 1,253, 1,458 and 1,647 ms. No run was on a quiet machine.
+
+With `--archive`, every write has an idempotency key, tails freeze at 512 bytes, and old files are copied at 100 bytes/s. The last three rows then took at most 984, 2,557 and 2,423 ms in six seeds.
+A joiner gets its vote before it has the files, and only the slow member's removal waits for them. No run had a really large archive or state, whose copy would add to the move.
 
 A seventh of 63 nodes, one simulated seed per draw. Cells are over 15 s, in ms. Healthy write p99 is 8, and no call failed.
 

@@ -34,6 +34,8 @@ type OnsetConfig struct {
 	StallRate float64
 	// ProtocolVersion is zero for the latest.
 	ProtocolVersion protocol.Version
+	// HasArchive gives every write an idempotency key, and the shards tiny files that a new member copies slowly.
+	HasArchive bool
 	// HasFixedVotes turns reweighting off.
 	HasFixedVotes bool
 	// Trace, if set, receives the events from the onset on.
@@ -65,6 +67,10 @@ func RunOnset(config OnsetConfig) (report OnsetReport, err error) {
 	s.isOracleOff = true
 	s.protocolVersion = config.ProtocolVersion
 	s.options.Mechanisms.MoveVotes = !config.HasFixedVotes
+	if config.HasArchive {
+		s.options.Archive.TailBytes = 512
+		s.options.Archive.CopyBytesPerSecond = 100
+	}
 	err = c.catchViolation(func() {
 		c.start(s)
 		for _, n := range c.nodes {
@@ -72,6 +78,7 @@ func RunOnset(config OnsetConfig) (report OnsetReport, err error) {
 		}
 		c.runFor(2 * time.Second)
 		wallet := c.newWalletLoad(onsetAccountsPerNode * config.NodeCount)
+		wallet.hasIdempotencyKeys = config.HasArchive
 		faultDuration := time.Duration(config.Seconds) * time.Second
 		c.startPoissonProcess(config.RatePerNode*float64(config.NodeCount), onsetHealthyDuration+faultDuration, wallet.startOperation)
 		watcher := changeWatcher{cluster: c, faultStarts: map[[2]int]time.Duration{}}

@@ -37,6 +37,7 @@ func runCommand() error {
 	pflag.DurationVar(&config.Noise, "noise", 0, "longest of the random pauses of every node")
 	pflag.Float64Var(&config.StallRate, "stall-rate", 0, "pauses of 50 to 800 ms per second in the whole cluster")
 	nodeCount := pflag.Int("nodes", 0, "size of the cluster in onset-0-of-9; 0: nine")
+	pflag.BoolVar(&config.HasArchive, "archive", false, "use idempotency keys, in tiny files that are copied slowly")
 	pflag.BoolVar(&config.HasFixedVotes, "equal-votes", false, "turn reweighting off")
 	version := pflag.Uint8("protocol-version", 0, "that of the cluster; 0: the latest")
 	seedCount := pflag.Int("count", 5, "seeds of each case")
