@@ -213,7 +213,7 @@ A seventh of 63 nodes, one simulated seed per draw. Cells are over 15 s, in ms. 
 
 **Healthy clusters.** 300 simulated nodes ran for 30 s with pauses of up to 10 ms on every node, and 0.4 stalls of 50 to 800 ms per second in the whole cluster. That rate was chosen to give about the 5 elections per second of 300 machines.
 In the worse of two seeds, protocol version 4, which has none of the five rules, had 4.1 elections and 3.4 vote changes per second, and version 5 had 3.8 and 2.1. So the rules show no cost, and the difference is probably chance.
-The limits of 3 and 0.6 are missed under that model, where each stall costs its node's eight leaderships. Nothing here lowers the churn, and only machines can show its real level.
+The limits of 3 and 0.6 are missed under that model, where each stall costs its node's eight leaderships. With the short pauses alone, version 5 had neither in 15 s. Nothing here lowers the churn, and only machines can show its real level.
 
 **Mixed with `ef65440`.** Five of nine processes were upgraded, and three, four or nine then delayed. With a timeout of 10 s nothing failed and every balance was right. The longest writes took 3.0 to 4.8 s, as the rules are off until the raise.
 
