@@ -62,8 +62,16 @@ type Change struct {
 	Time time.Time
 }
 
+func convertChanges(changes []command.Change) []Change {
+	converted := make([]Change, len(changes))
+	for index := range changes {
+		converted[index] = convertChange(&changes[index])
+	}
+	return converted
+}
+
 func convertChange(change *command.Change) Change {
-	return Change{
+	converted := Change{
 		Key:            string(change.Key),
 		Version:        change.Version,
 		Kind:           ChangeKind(change.Kind),
@@ -75,8 +83,11 @@ func convertChange(change *command.Change) Change {
 		RequestID:      RequestID(change.RequestID),
 		IdempotencyKey: string(change.IdempotencyKey),
 		Metadata:       string(change.Metadata),
-		Time:           time.UnixMilli(change.TimeMs),
 	}
+	if converted.Kind != ChangeSnapshot {
+		converted.Time = time.UnixMilli(change.TimeMs)
+	}
+	return converted
 }
 
 // ListChangesRequest selects one page of a key's changes.
@@ -109,9 +120,5 @@ func (c *Client) ListChanges(ctx context.Context, request ListChangesRequest) (C
 	if err != nil {
 		return ChangePage{}, convertError(err)
 	}
-	page := ChangePage{Changes: make([]Change, len(listed.Changes)), Cursor: listed.Cursor, RetainedSince: listed.RetainedSince}
-	for index := range listed.Changes {
-		page.Changes[index] = convertChange(&listed.Changes[index])
-	}
-	return page, nil
+	return ChangePage{Changes: convertChanges(listed.Changes), Cursor: listed.Cursor, RetainedSince: listed.RetainedSince}, nil
 }

@@ -56,6 +56,16 @@ class Client:
         value = base64.b64decode(response["value"]) if response["found"] else None
         return value, int(response["version"])
 
+    def scan(self, prefix):
+        """Yield the entries of the keys that start with prefix."""
+        request = {"prefix": prefix, "cursor": ""}
+        while True:
+            response = self._call_with_retries("Scan", request)
+            yield from response["entries"]
+            if not response["cursor"]:
+                return
+            request["cursor"] = response["cursor"]
+
     def put(self, key, value, expected_version, request_id=None):
         """Set key to the bytes in value if it has expected_version. Return whether it was applied."""
         request = {

@@ -111,8 +111,12 @@ func parseChangeCursor(text string, clusterID uint64, key []byte) (command.Chang
 		return cursor, &Error{Status: command.StatusInvalid, Message: "cursor is not one that ListChanges returned for this key"}
 	}
 	if ownerID != clusterID {
-		refusal := command.BuildCursorRefusal("it is from another cluster, or from before a restore")
-		return cursor, &Error{Status: refusal.Status, Refusal: refusal.Refusal, Message: refusal.Message}
+		return cursor, buildForeignCursorError()
 	}
 	return cursor, nil
+}
+
+func buildForeignCursorError() *Error {
+	refusal := command.BuildCursorRefusal("it is from another cluster, or from before a restore")
+	return &Error{Status: refusal.Status, Refusal: refusal.Refusal, Message: refusal.Message}
 }

@@ -2447,7 +2447,7 @@ type WatchRequest struct {
 	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// The cursor of an earlier response, a backup or an export.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// Start with the current value of every key.
+	// Start now, and add the value of every key as a change of the kind "snapshot", in order with that key's changes.
 	WithSnapshot bool `protobuf:"varint,3,opt,name=with_snapshot,json=withSnapshot,proto3" json:"with_snapshot,omitempty"`
 	// Only the keys of one of partition_count disjoint parts, from 0. Default: all keys.
 	PartitionIndex uint32 `protobuf:"varint,4,opt,name=partition_index,json=partitionIndex,proto3" json:"partition_index,omitempty"`
@@ -2524,8 +2524,10 @@ func (x *WatchRequest) GetPartitionCount() uint32 {
 type WatchResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
-	// If set, a Watch from it continues after these changes.
-	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// If set, a Watch from it continues after these changes. One comes about every second, and one first if the request has none.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The snapshot is incomplete. The first response without it has a cursor.
+	InSnapshot    bool `protobuf:"varint,3,opt,name=in_snapshot,json=inSnapshot,proto3" json:"in_snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2572,6 +2574,13 @@ func (x *WatchResponse) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *WatchResponse) GetInSnapshot() bool {
+	if x != nil {
+		return x.InSnapshot
+	}
+	return false
 }
 
 var File_wqkv_v1_kv_proto protoreflect.FileDescriptor
@@ -2800,10 +2809,12 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12#\n" +
 	"\rwith_snapshot\x18\x03 \x01(\bR\fwithSnapshot\x12'\n" +
 	"\x0fpartition_index\x18\x04 \x01(\rR\x0epartitionIndex\x12'\n" +
-	"\x0fpartition_count\x18\x05 \x01(\rR\x0epartitionCount\"R\n" +
+	"\x0fpartition_count\x18\x05 \x01(\rR\x0epartitionCount\"s\n" +
 	"\rWatchResponse\x12)\n" +
 	"\achanges\x18\x01 \x03(\v2\x0f.wqkv.v1.ChangeR\achanges\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xb1\x06\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1f\n" +
+	"\vin_snapshot\x18\x03 \x01(\bR\n" +
+	"inSnapshot2\xb1\x06\n" +
 	"\x02KV\x120\n" +
 	"\x03Get\x12\x13.wqkv.v1.GetRequest\x1a\x14.wqkv.v1.GetResponse\x12?\n" +
 	"\bBatchGet\x12\x18.wqkv.v1.BatchGetRequest\x1a\x19.wqkv.v1.BatchGetResponse\x120\n" +

@@ -73,6 +73,10 @@ const (
 	SetHistory Kind = 96
 	// FreezeHistory turns the tail of the shard's history into the frozen tail, whose file is built next.
 	FreezeHistory Kind = 97
+	// ReadFeed reads the next changes of the keys that start with Key.
+	ReadFeed Kind = 100
+	// ListAppliedIndexes reads the applied indexes of all shards that the answering node leads.
+	ListAppliedIndexes Kind = 101
 	// ListChanges reads one page of the history of Key.
 	ListChanges Kind = 102
 	// Lookup reads the state of the write with an identity.
@@ -84,6 +88,8 @@ type kindProperties uint16
 
 const (
 	isRead kindProperties = 1 << iota
+	// readsAnyKey makes Command.Key a prefix, which belongs to no shard.
+	readsAnyKey
 	isWrite
 	namesEarlierWrite
 	isClosing
@@ -120,7 +126,7 @@ type kindInfo struct {
 // kinds describes every kind of command.
 var kinds = [...]kindInfo{
 	Get:     {name: "get", properties: isRead | needsValidKey | isAllowedOnSystemShard},
-	Scan:    {name: "scan", properties: isRead | isAllowedOnSystemShard},
+	Scan:    {name: "scan", properties: isRead | readsAnyKey | isAllowedOnSystemShard},
 	Turn:    {name: "turn", properties: isRead | needsValidKey},
 	Put:     {name: "put", properties: isWrite | isResolvable | isAllowedOnSystemShard},
 	Delete:  {name: "delete", properties: isWrite | isResolvable | isAllowedOnSystemShard},
@@ -146,6 +152,14 @@ var kinds = [...]kindInfo{
 		decode: adaptDecoder(decodeSetVersion),
 	},
 
+	ReadFeed: {
+		name: "read_feed", properties: isRead | readsAnyKey, minVersion: protocol.Version5,
+		decode: adaptDecoder(decodeReadFeed),
+	},
+	ListAppliedIndexes: {
+		name: "list_applied_indexes", properties: isRead | readsAnyKey, minVersion: protocol.Version5,
+		decode: checkNoArguments,
+	},
 	ListChanges: {
 		name: "list_changes", properties: isRead | needsValidKey, minVersion: protocol.Version5,
 		decode: adaptDecoder(decodeListChanges), validate: validateListChanges,
@@ -233,6 +247,9 @@ func (k Kind) IsKnown() bool { return k.getInfo().name != "" }
 
 // IsRead reports whether k is answered without a log entry.
 func (k Kind) IsRead() bool { return k.hasAny(isRead) }
+
+// ReadsAnyKey reports whether k is a read that names a shard, and at most a prefix of its keys.
+func (k Kind) ReadsAnyKey() bool { return k.hasAny(readsAnyKey) }
 
 // IsWrite reports whether k is a client's command that may modify one key and carries an identity.
 func (k Kind) IsWrite() bool { return k.hasAny(isWrite) }

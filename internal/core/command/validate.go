@@ -66,6 +66,9 @@ func (c *Command) getKeyName() string {
 	if c.Kind == Transfer || c.Kind.IsClosing() {
 		return "from"
 	}
+	if c.Kind == ReadFeed {
+		return "prefix"
+	}
 	return "key"
 }
 

@@ -41,10 +41,20 @@ func (r *Request) getWeight() int {
 	switch kind := command.PeekKind(r.Body); {
 	case kind == command.Scan || kind == command.ListChanges:
 		return scanWeight
+	case kind == command.ReadFeed || kind == command.ListAppliedIndexes:
+		return getFeedWeight(r.Body)
 	case kind.IsRead():
 		return 1
 	}
 	return writeWeight + len(r.Body)>>10
+}
+
+func getFeedWeight(body []byte) int {
+	var request command.Command
+	if request.Decode(body) == nil && request.GetReadFeed().ScansKeys() {
+		return scanWeight
+	}
+	return writeWeight
 }
 
 type requestQueue struct {

@@ -26,6 +26,15 @@ func (h *replicaHost) Respond(ticket Ticket, result *command.Result) {
 
 func (h *replicaHost) StartArchiveJob(job *filesync.Job) { h.host.StartArchiveJob(job) }
 
+func (h *replicaHost) EncodeAppliedIndexes() (encoded []byte) {
+	for _, hosted := range h.shardList {
+		if hosted.IsLeader() {
+			encoded = command.AppendAppliedIndex(encoded, hosted.GetShard(), hosted.GetAppliedIndex())
+		}
+	}
+	return encoded
+}
+
 func (h *replicaHost) GetName(node quorum.NodeID) string {
 	if h.clusterMap != nil && h.clusterMap.FindNode(node) != nil {
 		return h.clusterMap.FindNode(node).Name

@@ -23,20 +23,7 @@ const formatVersion = 1
 var ErrMalformed = errors.New("cursor is not one that Watch, export or backup returned, or it is truncated")
 
 // Point is the end of a prefix of a shard's records. A historyfile.Point converts to it.
-type Point struct {
-	// Position is that of the prefix's last record. It is 0 only for a shard that is outside the cursor's filter.
-	Position uint64
-	// Sum is the wrapping sum of the prefix's checksums. It tells these records from those that a rollback gives their positions.
-	Sum uint64
-}
-
-// Shard is the progress of a consumer in one data shard.
-type Shard struct {
-	Point
-	// InSnapshot means that the keys from SnapshotHash on have yet to be delivered. SnapshotHash is otherwise 0.
-	InSnapshot   bool
-	SnapshotHash uint64
-}
+type Point struct{ Position, Sum uint64 }
 
 // Filter selects the keys that start with Prefix, and whose hash is from FirstHash through LastHash.
 type Filter struct {
@@ -64,15 +51,15 @@ func (f Filter) Covers(other Filter) bool {
 type Cursor struct {
 	ClusterID uint64
 	Filter    Filter
-	// Shards has all data shards, the first at index 0.
-	Shards []Shard
+	// Shards has all data shards, the first at index 0. Those without keys of Filter are zero.
+	Shards []command.FeedProgress
 }
 
 // FormatSnapshot returns the cursor of a snapshot of all keys. points has all data shards, the first at index 0.
 func FormatSnapshot(clusterID uint64, points []Point) string {
 	cursor := Cursor{ClusterID: clusterID, Filter: BuildFilter("", 0, 1)}
 	for _, point := range points {
-		cursor.Shards = append(cursor.Shards, Shard{Point: point})
+		cursor.Shards = append(cursor.Shards, command.FeedProgress{Position: point.Position, Sum: point.Sum})
 	}
 	return cursor.String()
 }
@@ -82,17 +69,7 @@ func (c *Cursor) String() string {
 	encoded := codec.AppendBytes(codec.AppendUint64([]byte{formatVersion}, c.ClusterID), c.Filter.Prefix)
 	encoded = codec.AppendUint64(codec.AppendUint64(encoded, c.Filter.FirstHash), c.Filter.LastHash)
 	for _, shard := range c.Shards {
-		header := shard.Position << 1
-		if shard.InSnapshot {
-			header |= 1
-		}
-		encoded = binary.AppendUvarint(encoded, header)
-		if shard.Position != 0 {
-			encoded = codec.AppendUint64(encoded, shard.Sum)
-		}
-		if shard.InSnapshot {
-			encoded = codec.AppendUint64(encoded, shard.SnapshotHash)
-		}
+		encoded = shard.AppendTo(encoded)
 	}
 	return base64.RawURLEncoding.EncodeToString(codec.AppendUint64(encoded, command.HashKey(encoded)))
 }
@@ -112,15 +89,7 @@ func Parse(text string) (Cursor, error) {
 	cursor := Cursor{ClusterID: reader.Uint64()}
 	cursor.Filter = Filter{Prefix: string(reader.Bytes()), FirstHash: reader.Uint64(), LastHash: reader.Uint64()}
 	for reader.Len() > 0 && reader.Err() == nil {
-		header := reader.Uvarint()
-		shard := Shard{Point: Point{Position: header >> 1}, InSnapshot: header&1 != 0}
-		if shard.Position != 0 {
-			shard.Sum = reader.Uint64()
-		}
-		if shard.InSnapshot {
-			shard.SnapshotHash = reader.Uint64()
-		}
-		cursor.Shards = append(cursor.Shards, shard)
+		cursor.Shards = append(cursor.Shards, command.ReadFeedProgress(&reader))
 	}
 	if reader.Finish() != nil {
 		return Cursor{}, ErrMalformed

@@ -4,11 +4,13 @@ import (
 	"math"
 	"reflect"
 	"testing"
+
+	"bunting.example/wqkv/internal/core/command"
 )
 
 func TestCursorRoundTripsAndRefusesAlterations(t *testing.T) {
-	cursor := Cursor{ClusterID: 7, Filter: BuildFilter("account/", 1, 3), Shards: []Shard{
-		{}, {Point: Point{Position: 1 << 40, Sum: math.MaxUint64}}, {Point: Point{Position: 2, Sum: 3}, InSnapshot: true, SnapshotHash: 9},
+	cursor := Cursor{ClusterID: 7, Filter: BuildFilter("account/", 1, 3), Shards: []command.FeedProgress{
+		{}, {Position: 1 << 40, Sum: math.MaxUint64}, {Position: 2, Sum: 3, InSnapshot: true, SnapshotHash: 9},
 	}}
 	text := cursor.String()
 	if parsed, err := Parse(text); err != nil || !reflect.DeepEqual(parsed, cursor) {

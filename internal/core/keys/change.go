@@ -41,7 +41,7 @@ func (s *State) applyChange(location *Location, applied *change) {
 func (s *State) recordChange(location *Location, applied *change) {
 	record := history.Record{Version: applied.version, PreviousVersion: location.GetVersion(), Key: applied.key, Cause: *applied.cause}
 	if !applied.isDelete {
-		record.Content, record.Balance, record.Value = classifyValue(applied.value)
+		record.Content, record.Balance, record.Value = ClassifyValue(applied.value)
 	}
 	record.Delta = record.Balance - location.GetBalance()
 	s.history.AddRecord(&record, location.hash)
@@ -54,13 +54,13 @@ func (s *State) RecordStep(location *Location, key []byte, version uint64, cause
 	}
 	record := history.Record{Version: version, PreviousVersion: location.GetVersion(), Key: key, KeepsKey: true, Cause: *cause}
 	if location.record != nil {
-		record.Content, record.Balance, record.Value = classifyValue(location.record.value())
+		record.Content, record.Balance, record.Value = ClassifyValue(location.record.value())
 	}
 	s.history.AddRecord(&record, location.hash)
 }
 
-// classifyValue returns the fields of a record that describe value.
-func classifyValue(value []byte) (content history.Content, balance int64, other []byte) {
+// ClassifyValue returns the fields of a record that describe value.
+func ClassifyValue(value []byte) (content history.Content, balance int64, other []byte) {
 	if balance, ok := ParseBalance(value); ok {
 		return history.ContentBalance, balance, nil
 	}

@@ -29,6 +29,8 @@ func (n *node) DescribeResourceLimit() string { return "" }
 
 func (n *node) StartArchiveJob(*filesync.Job) {}
 
+func (n *node) EncodeAppliedIndexes() []byte { return nil }
+
 func (n *node) SendClockMessage(quorum.NodeID, shard.ClockMessage) { panic("unexpected clock message") }
 
 func (n *node) FindMajorityLoss(quorum.ShardID) (since time.Duration, isLost bool) { return 0, false }

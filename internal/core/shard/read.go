@@ -124,6 +124,9 @@ func (s *Shard) answerOrWait(read request, body []byte, maxIndex uint64) {
 		index = s.findLastWriteInScan(body)
 	case command.ListChanges:
 		index = s.findLastEntryForChanges(read.keyHash, body)
+	case command.ReadFeed:
+		index = s.findLastEntryForFeed(body)
+	case command.ListAppliedIndexes: // its barrier only shows that this node is not cut off
 	default:
 		index = s.findLastWrite(read.keyHash)
 	}
@@ -141,6 +144,10 @@ func (s *Shard) answerRead(read request, body []byte) {
 		s.answerLookup(passedRead{read, slices.Clone(body), s.GetAppliedIndex()}, command.Check{})
 	case kind == command.ListChanges && !s.isClosed():
 		s.queuePage(passedRead{read, slices.Clone(body), s.GetAppliedIndex()})
+	case kind == command.ReadFeed && !s.isClosed():
+		s.answerFeed(passedRead{read, slices.Clone(body), s.GetAppliedIndex()})
+	case kind == command.ListAppliedIndexes:
+		s.respondToRead(read, command.Result{Value: s.env.Host.EncodeAppliedIndexes()})
 	default:
 		s.readStore(body, read.keyHash)
 		s.respondWithLeader(read)

@@ -42,6 +42,8 @@ type Host interface {
 	StartStateCopy(source *Shard, to quorum.NodeID, header *replica.Message) bool
 	// StartArchiveJob is that of engine.Host.
 	StartArchiveJob(job *filesync.Job)
+	// EncodeAppliedIndexes returns the Value of the result of a ListAppliedIndexes.
+	EncodeAppliedIndexes() []byte
 	// ReleaseCheckpoint deletes a checkpoint once the open batch is flushed.
 	ReleaseCheckpoint(id uint64)
 }
@@ -77,6 +79,7 @@ type Env struct {
 
 	expiry expiryBudget
 	pages  pageQueue
+	feed   feedState
 	// destinations is indexed by shard.
 	destinations []destinationState
 	// result and credit live here because they would otherwise escape to the heap.
@@ -192,6 +195,7 @@ func (s *Shard) Tick() {
 	s.tickPayments()
 	s.advanceTransitLookups()
 	s.files.Tick()
+	s.env.feed.expireBatches(s.env.Now)
 }
 
 // Status is a copy of a shard's state.

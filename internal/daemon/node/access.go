@@ -27,7 +27,7 @@ func getRequiredAccess(shard quorum.ShardID, request *command.Command, clusterMa
 		return AccessAdmin
 	}
 	switch request.Kind {
-	case command.Get, command.Scan, command.Lookup, command.ListChanges:
+	case command.Get, command.Scan, command.Lookup, command.ListChanges, command.ReadFeed, command.ListAppliedIndexes:
 		return AccessRead
 	case command.Put, command.Delete, command.Add, command.Import, command.BeginImport, command.Resolve, command.Transfer, command.Capture, command.Void,
 		command.Turn: // it changes nothing, but other writers of the key wait for it

@@ -63,7 +63,9 @@ func convertChange(change *command.Change) *wqkvv1.Change {
 		// The Go client can send any bytes, and protobuf would refuse the whole response.
 		IdempotencyKey: strings.ToValidUTF8(string(change.IdempotencyKey), "\ufffd"),
 		Metadata:       string(change.Metadata),
-		Time:           timestamppb.New(time.UnixMilli(change.TimeMs)),
+	}
+	if change.Kind != command.SnapshotChangeKind {
+		message.Time = timestamppb.New(time.UnixMilli(change.TimeMs))
 	}
 	if change.HasBalance {
 		message.Balance = new(change.Balance)

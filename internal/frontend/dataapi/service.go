@@ -49,6 +49,7 @@ type Config struct {
 type Service struct {
 	config       Config
 	pendingCount atomic.Int64
+	watchCount   atomic.Int64
 	refusals     refusalCache
 	responses    responseBudget
 }
@@ -75,8 +76,7 @@ func (s *Service) AddRoutes(route port.RouteFunc) {
 		route(security.RoleRead, method.buildHandler(s, options), formatProcedure(method.name))
 	}
 	route(security.RoleRead, s.buildStreamHandler(options), wqkvv1connect.KVStreamExecuteProcedure)
-	_, unimplemented := wqkvv1connect.NewKVHandler(wqkvv1connect.UnimplementedKVHandler{}, options)
-	route(security.RoleRead, unimplemented, wqkvv1connect.KVWatchProcedure)
+	route(security.RoleRead, s.buildWatchHandler(options), wqkvv1connect.KVWatchProcedure)
 }
 
 // findKeyMethod returns nil unless request names a single-key method that its caller may call.

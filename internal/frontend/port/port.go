@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -59,11 +60,23 @@ type Server struct {
 	combined   *h2server.Server
 	stalls     *stallGuard
 	shedder    shedder
+	// beginShutdown closes the channel of GetShutdownSignal.
+	beginShutdown func()
+}
+
+type shutdownSignalKey struct{}
+
+// GetShutdownSignal returns a channel that is closed when the server of a request begins to wait for the requests in flight.
+func GetShutdownSignal(ctx context.Context) <-chan struct{} {
+	signal, _ := ctx.Value(shutdownSignalKey{}).(chan struct{})
+	return signal
 }
 
 // New returns a Server, which the caller closes. Each connection has a router.CallerID in its requests' contexts.
 func New(config Config) *Server {
 	s := &Server{config: config, stalls: newStallGuard(&config)}
+	shutdownSignal := make(chan struct{})
+	s.beginShutdown = sync.OnceFunc(func() { close(shutdownSignal) })
 	s.httpServer = &http.Server{
 		Handler:           s.stalls.wrapHandler(http.HandlerFunc(s.serveHTTP)),
 		ReadHeaderTimeout: s.stalls.timeout,
@@ -76,6 +89,7 @@ func New(config Config) *Server {
 			if config.ConnContext != nil {
 				ctx = config.ConnContext(ctx, conn)
 			}
+			ctx = context.WithValue(ctx, shutdownSignalKey{}, shutdownSignal)
 			return s.shedder.buildConnContext(router.WithCaller(ctx, router.NewCallerID()))
 		},
 	}
@@ -158,6 +172,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 // Shutdown closes the listener, tells callers to leave, and waits for the requests in flight.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.config.Health.endWatches()
+	s.beginShutdown()
 	var group errgroup.Group
 	group.Go(func() error { return s.http1.Shutdown(ctx) })
 	group.Go(func() error { return s.combined.Shutdown(ctx) })

@@ -61,7 +61,8 @@ func newRootCommand() *cobra.Command {
 	}
 	root.PersistentFlags().Bool("json", false, "print JSON")
 	addCommandGroup(root, "Data",
-		append(newWriteCommands(), newGetCommand(), newScanCommand(), newHistoryCommand(), newLookupCommand(), newResolveCommand(), newRequestIDCommand())...)
+		append(newWriteCommands(), newGetCommand(), newScanCommand(), newHistoryCommand(), newLookupCommand(), newWatchCommand(),
+			newResolveCommand(), newRequestIDCommand())...)
 	addCommandGroup(root, "Cluster", newDevCommand(), newServerCommand(), newProxyCommand(), newInitCommand(), newCertsCommand(),
 		newStatusCommand(), newSettingsCommand(), newShardCommand(), newNodeCommand(), newRecoverCommand())
 	addCommandGroup(root, "Bulk data", newImportCommand(), newExportCommand(), newBackupCommand(), newRestoreCommand())

@@ -1,0 +1,146 @@
+package command
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// SnapshotChangeKind is the Change.Kind of a key's current value in a Watch with a snapshot.
+const SnapshotChangeKind = "snapshot"
+
+// The changes of a FeedPage end after the one that reaches its limit.
+const (
+	SmallFeedPageBytes = 32 << 10
+	LargeFeedPageBytes = 256 << 10
+)
+
+// FeedProgress is what a consumer has received from one shard.
+type FeedProgress struct {
+	// Position and Sum are those of a historyfile.Point. Position is 0 before the first page, which starts at the shard's end.
+	// Sum tells the records up to Position from those that a rollback gives the same positions.
+	Position, Sum uint64
+	// InSnapshot means that the values of the keys from SnapshotHash on remain to be sent. SnapshotHash is otherwise 0.
+	InSnapshot   bool
+	SnapshotHash uint64
+}
+
+// AppendTo appends the encoding of p, which is part of the cursors that users store.
+func (p FeedProgress) AppendTo(dst []byte) []byte {
+	header := p.Position << 1
+	if p.InSnapshot {
+		header |= 1
+	}
+	dst = binary.AppendUvarint(dst, header)
+	if p.Position != 0 {
+		dst = codec.AppendUint64(dst, p.Sum)
+	}
+	if p.InSnapshot {
+		dst = codec.AppendUint64(dst, p.SnapshotHash)
+	}
+	return dst
+}
+
+// ReadFeedProgress reads what FeedProgress.AppendTo wrote.
+func ReadFeedProgress(reader *codec.Reader) FeedProgress {
+	header := reader.Uvarint()
+	progress := FeedProgress{Position: header >> 1, InSnapshot: header&1 != 0}
+	if progress.Position != 0 {
+		progress.Sum = reader.Uint64()
+	}
+	if progress.InSnapshot {
+		progress.SnapshotHash = reader.Uint64()
+	}
+	return progress
+}
+
+// ReadFeedArguments select the next changes of the keys that start with Command.Key.
+type ReadFeedArguments struct {
+	FeedProgress
+	// Only the keys with a hash from FirstHash through LastHash are selected.
+	FirstHash, LastHash uint64
+	// IsLarge follows a page with HasMore. Only a large page reads a file or a part of the snapshot.
+	IsLarge bool
+}
+
+// GetPageBytes returns the limit of the page's changes, apart from those of the snapshot.
+func (a ReadFeedArguments) GetPageBytes() int {
+	if a.IsLarge {
+		return LargeFeedPageBytes
+	}
+	return SmallFeedPageBytes
+}
+
+// ScansKeys reports whether the page includes the work of a Scan.
+func (a ReadFeedArguments) ScansKeys() bool { return a.InSnapshot && a.IsLarge }
+
+// BuildCommand returns the command that carries a.
+func (a ReadFeedArguments) BuildCommand(prefix []byte) Command {
+	value := codec.AppendUint64(codec.AppendUint64(a.AppendTo(nil), a.FirstHash), a.LastHash)
+	return Command{Kind: ReadFeed, Key: prefix, Value: codec.AppendBool(value, a.IsLarge)}
+}
+
+// GetReadFeed returns the arguments of a ReadFeed, and zeros for another kind.
+func (c *Command) GetReadFeed() ReadFeedArguments { return getArguments(c, ReadFeed, decodeReadFeed) }
+
+func decodeReadFeed(value []byte) (ReadFeedArguments, error) {
+	reader := codec.NewReader(value)
+	arguments := ReadFeedArguments{
+		FeedProgress: ReadFeedProgress(&reader),
+		FirstHash:    reader.Uint64(),
+		LastHash:     reader.Uint64(),
+		IsLarge:      reader.Bool(),
+	}
+	return arguments, reader.Finish()
+}
+
+// FeedPage is the Value of the result of a ReadFeed.
+type FeedPage struct {
+	// Changes is the concatenation of the encoded changes, oldest first.
+	Changes []byte
+	Next    FeedProgress
+	// HasMore means that the replica has further records, or that the snapshot is incomplete.
+	HasMore bool
+	// AppliedIndex is the replica's. Without HasMore, there is nothing to read while that of the leader equals it.
+	AppliedIndex uint64
+}
+
+// Encode returns a new slice.
+func (p *FeedPage) Encode() []byte {
+	header := binary.AppendUvarint(codec.AppendBool(p.Next.AppendTo(nil), p.HasMore), p.AppliedIndex)
+	return append(header, p.Changes...)
+}
+
+// DecodeFeedPage parses what FeedPage.Encode returned. The result aliases value.
+func DecodeFeedPage(value []byte) (FeedPage, error) {
+	reader := codec.NewReader(value)
+	page := FeedPage{Next: ReadFeedProgress(&reader), HasMore: reader.Bool(), AppliedIndex: reader.Uvarint()}
+	page.Changes = reader.Take(reader.Len())
+	return page, reader.Finish()
+}
+
+func checkNoArguments(value []byte) error {
+	if len(value) > 0 {
+		return errors.New("the command has arguments; expected none")
+	}
+	return nil
+}
+
+// AppendAppliedIndex appends one shard to the Value of the result of a ListAppliedIndexes.
+func AppendAppliedIndex(dst []byte, shard quorum.ShardID, index uint64) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(shard)), index)
+}
+
+// VisitAppliedIndexes visits what AppendAppliedIndex has appended to value, up to any malformed part.
+func VisitAppliedIndexes(value []byte, visit func(shard quorum.ShardID, index uint64)) {
+	for reader := codec.NewReader(value); reader.Len() > 0; {
+		shard := quorum.ShardID(reader.Uvarint())
+		index := reader.Uvarint()
+		if reader.Err() != nil {
+			return
+		}
+		visit(shard, index)
+	}
+}

@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"bunting.example/wqkv/client"
+)
+
+const (
+	watchRetryDelay = time.Second
+	// A response is encoded by up to maxWatchEncoders goroutines, each with at least minEncoderChanges.
+	maxWatchEncoders  = 8
+	minEncoderChanges = 256
+)
+
+type jsonCursor struct {
+	Cursor     string `json:"cursor"`
+	InSnapshot bool   `json:"in_snapshot,omitempty"`
+}
+
+func newWatchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "watch",
+		Short: "Print committed changes as JSON lines, until interrupted",
+		Long: "Print committed changes, in order per key and with no gap, until interrupted. Each line is JSON: a change, or a\n" +
+			"cursor that continues after the earlier lines. Without --cursor it starts now. Once it has a cursor, it waits out any outage.\n" +
+			"The exit code is 6 if the setting history_retention is off, or if the cursor has expired.",
+		Example: `  wqkv watch --prefix account/
+  wqkv watch --with-snapshot >feed.jsonl
+  wqkv watch --cursor "$(jq -r '.cursor // empty' feed.jsonl | tail -1)" >>feed.jsonl`,
+		Args: expectArguments(),
+	}
+	flags := addClientFlags(command)
+	var request client.WatchRequest
+	command.Flags().StringVar(&request.Prefix, "prefix", "", "only the keys that start with this")
+	command.Flags().StringVar(&request.Cursor, "cursor", "", "continue after a cursor of watch, export or backup")
+	command.Flags().BoolVar(&request.WithSnapshot, "with-snapshot", false, "also print the current value of every key")
+	command.Flags().IntVar(&request.PartitionIndex, "partition-index", 0, "only the keys of this partition, from 0")
+	command.Flags().IntVar(&request.PartitionCount, "partition-count", 1, "number of disjoint partitions of the keys")
+	command.MarkFlagsMutuallyExclusive("cursor", "with-snapshot")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if command.Flags().Changed("cursor") && request.Cursor == "" {
+			return newUsageError("--cursor is empty; omit it to start now, which skips all earlier changes")
+		}
+		store, err := flags.openClient(command.Context())
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		return followFeed(command, store, request)
+	}
+	return command
+}
+
+// followFeed returns nil when the command is interrupted.
+func followFeed(command *cobra.Command, store *client.Client, request client.WatchRequest) error {
+	for {
+		err := printFeed(command, store, &request)
+		if command.Context().Err() != nil && errors.Is(err, client.ErrUnavailable) {
+			return nil
+		}
+		if request.Cursor == "" || !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrResourceExhausted) {
+			return err
+		}
+		command.PrintErrf("Continuing from the last cursor after: %s\n", escapeText(err.Error()))
+		select {
+		case <-command.Context().Done():
+			return nil
+		case <-time.After(watchRetryDelay):
+		}
+	}
+}
+
+// printFeed makes request continue after each cursor that it has printed.
+func printFeed(command *cobra.Command, store *client.Client, request *client.WatchRequest) error {
+	output := command.OutOrStdout()
+	buffers := make([]bytes.Buffer, min(runtime.GOMAXPROCS(0), maxWatchEncoders))
+	for response, err := range store.Watch(command.Context(), *request) {
+		if err == nil {
+			err = printChangeLines(output, response.Changes, buffers)
+		}
+		if err == nil && response.Cursor != "" {
+			request.Cursor = response.Cursor
+			request.WithSnapshot = false
+			err = json.NewEncoder(output).Encode(jsonCursor{Cursor: response.Cursor, InSnapshot: response.InSnapshot})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// printChangeLines encodes into buffers in parallel, because encoding takes several times as long as receiving.
+func printChangeLines(output io.Writer, changes []client.Change, buffers []bytes.Buffer) error {
+	var group errgroup.Group
+	chunks := slices.Collect(slices.Chunk(changes, max(len(changes)/len(buffers)+1, minEncoderChanges)))
+	for index, chunk := range chunks {
+		group.Go(func() error {
+			encoder := json.NewEncoder(&buffers[index])
+			encoder.SetEscapeHTML(false)
+			for _, change := range chunk {
+				if err := encoder.Encode(new(buildJSONChange(change))); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	for index := 0; err == nil && index < len(chunks); index++ {
+		_, err = buffers[index].WriteTo(output)
+	}
+	return err
+}
