@@ -22,6 +22,8 @@ const (
 	chunkBits  = 14
 	chunkBytes = 1 << chunkBits
 	slotBytes  = 4
+	// stackRecordBytes covers a payment with ordinary keys and metadata.
+	stackRecordBytes = 384
 )
 
 // slot is the low bits of a key's hash above the offset of its record. A shard's keys share the high bits.
@@ -139,10 +141,17 @@ func (t *tail) addRecord(record *Record, keyHash uint64) {
 		t.reserveBytes(maxBytes)
 	}
 	offset := len(open.data)
-	data := codec.AppendBytes(binary.AppendUvarint(open.data, uint64(record.TimeMs)), record.Key)
-	open.data = record.appendBody(data)
-	stored := historyfile.Record{Position: open.end.Position + 1, TimeMs: record.TimeMs, Key: record.Key, Body: open.data[len(data):]}
+	// The end of the chunk is not in the cache, so a hash of bytes that were just stored there would wait for memory.
+	var buffer [stackRecordBytes]byte
+	encoded := buffer[:0]
+	if maxBytes > len(buffer) {
+		encoded = open.data[offset:]
+	}
+	header := codec.AppendBytes(binary.AppendUvarint(encoded, uint64(record.TimeMs)), record.Key)
+	encoded = record.appendBody(header)
+	stored := historyfile.Record{Position: open.end.Position + 1, TimeMs: record.TimeMs, Key: record.Key, Body: encoded[len(header):]}
 	open.indexRecord(stored, keyHash, offset)
+	open.data = append(open.data, encoded...)
 }
 
 // reserveBytes gives the open chunk room for a record. Where a chunk ends depends on no capacity, so replicas agree on it.
