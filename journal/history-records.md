@@ -1,6 +1,6 @@
 # The records of history: where they come from, their tail and their expiry
 
-[history-files.md](history-files.md) has the files, and [history-statements.md](history-statements.md) the reads. This entry has what every replica applies: package `history`, `keys/change.go`, `payment/origin.go` and `shard/history.go`.
+Package `historyfile` has the files, and [history-statements.md](history-statements.md) the reads. This entry has what every replica applies: package `history`, `keys/change.go`, `payment/origin.go` and `shard/history.go`.
 
 ## One record for each change
 
@@ -46,15 +46,15 @@ The time is the leader's clock, limited to the range that the other nodes' clock
 The tail is a log of 16 KiB chunks with 4 bytes of index per record: 18 bits of the key's hash, and the offset. The tail of outcomes has a hash table, whose cache miss is its largest cost ([archive-state.md](archive-state.md)).
 History is written on six replicas for each read on one, so a statement scans the index instead, off the event loop. A snapshot is a copy of one struct, since everything in it only grows.
 
-`BenchmarkHistory` applies `Add`s with 16 bytes of metadata to 128 shards. The machine had ten runnable threads for each core, so the shares of a CPU profile are more reliable than the times. Two alternating runs:
+`BenchmarkHistory` applies `Add`s with 16 bytes of metadata to 128 shards, in alternating batches with history off and on. The machine had seven runnable threads for each core, so only the ratios are reliable. Three alternating runs:
 
-| A record is hashed | Share of the benchmark in `recordChange` | ns per record |
+| A record is hashed | ns per `Add`, off | Added by history |
 |---|---|---|
-| In the chunk, after it is written there | 22%, 24% | 355, 450 |
-| **In a buffer on the stack, and then copied** | 16%, 12% | 313, 248 |
+| In the chunk, after it is written there | 2,265; 2,135; 2,353 | 826, 780, 850: 36% to 37% |
+| **In a buffer on the stack, and then copied** | 2,129; 1,934; 1,724 | 684, 637, 568: 32% to 33% |
 
 The wrong guess was that an append has no cache miss. The store does miss, which costs nothing until the hash loads the same bytes.
-RESULT
+The target was 150 ns per record, and these runs do not show it. A profile has 415 ns in `recordChange`, with no part above a fifth; the rest is the entry's time, and probably the cache lines that the tail evicts. An idle machine and a whole cluster are not measured yet.
 The first version also allocated once per write: a helper that set a record's value through a pointer made every caller's `Cause` escape.
 
 ## Expiry
