@@ -38,6 +38,9 @@ Without the leader's check the refusal would begin in each shard at its first ex
 `recover drop-file` loses outcomes for good, so it does not trust the leader's list of unavailable files, which also has those whose holders are only down. Every node that is not removed must answer, and hashes its copy, even if its replica has lost its state.
 Asking only the shard's members was the first plan, and is unsafe: after `rebuild_delay` a dead member is replaced, and its disk may have the last good copy. The price is that any dead node must be started or removed first.
 
+An independent test found that this was a deadlock: a removal waits until the shards have all files, and so for the drop. A silent node now need not answer once its removal has started.
+Letting the removal ignore unavailable files would have ended it too, but a node that is only cut off may have the last copy, and its operator would then destroy it without confirming any loss.
+
 ## Tests
 
 `TestChangedRetentionNeverAppliesAResendAgain` replaces the script of K225. The mutants in `test/mutation/mutants_settings_test.go` skip the record's lookup and the leader's check.

@@ -81,7 +81,8 @@ func (s *server) DropArchiveFile(ctx context.Context, request *connect.Request[w
 	return connect.NewResponse(response), nil
 }
 
-// findLostFile describes the file called name. It fails unless every node that may have a copy has shown that it has no good one.
+// findLostFile describes the file called name. It fails unless every node has shown that it has no good copy,
+// or is silent and being removed.
 func (s *server) findLostFile(ctx context.Context, name archive.Name) (*wqkvv1.ArchiveFileCopy, error) {
 	clusterMap, err := s.getMap()
 	if err != nil {
@@ -105,13 +106,14 @@ func (s *server) findLostFile(ctx context.Context, name archive.Name) (*wqkvv1.A
 	// A replica that is down for long is rebuilt on any other node, so neither the map nor the vote table says who had the file.
 	var silentNames []string
 	for index, target := range nodes {
-		if callErrors[index] != nil {
+		// The removal of a node ends only once its shards have all files, so it cannot precede the drop.
+		if callErrors[index] != nil && target.State != placement.Draining {
 			silentNames = append(silentNames, target.Name)
 		}
 	}
 	if len(silentNames) > 0 {
 		return nil, newError(connect.CodeFailedPrecondition, "%s may have a good copy of the file, and did not check it (%v); "+
-			"start these nodes, or if their disks are lost, run `wqkv node remove` for each", strings.Join(silentNames, ", "), joinErrors(callErrors))
+			"start these nodes, or if their disks are lost, run `wqkv node remove` or `wqkv node replace` with --no-wait for each", strings.Join(silentNames, ", "), joinErrors(callErrors))
 	}
 	return copies[index], nil
 }

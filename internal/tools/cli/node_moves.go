@@ -98,6 +98,9 @@ func describeBlockers(status *wqkvv1.ClusterStatus, leavingName string) string {
 	if count := countStoppedShards(status); count > 0 {
 		clauses += fmt.Sprintf("; %d shards are not serving and cannot move%s", count, describeOutage(status))
 	}
+	if count := len(status.GetUnavailableFiles()); count > 0 {
+		clauses += fmt.Sprintf("; %d archive files have no good copy within reach: start the nodes that are down, or see 'wqkv recover drop-file --help'", count)
+	}
 	return clauses
 }
 

@@ -63,6 +63,11 @@ func TestRemovalNamesTheFaultySuccessor(t *testing.T) {
 	}
 }
 
+func TestRemovalNamesUnavailableFiles(t *testing.T) {
+	status := &wqkvv1.ClusterStatus{UnavailableFiles: []*wqkvv1.UnavailableFile{{Shard: 1}}}
+	requireSubstring(t, describeBlockers(status, "n2"), "1 archive files have no good copy")
+}
+
 func TestMembershipChangeFindsJoiningNodeByNameAndNamesItsBlockers(t *testing.T) {
 	status := &wqkvv1.ClusterStatus{
 		Nodes:        []*wqkvv1.NodeSummary{{Name: "new", Address: "advertised:1", Health: "healthy"}},

@@ -21,7 +21,8 @@ func newDropFileCommand() *cobra.Command {
 the file. 'wqkv status' names such files. This command gives one up, and its writes then count as forgotten:
 their resends are refused as expired. The cluster permanently requires first_sent_at from then on.
 
-It refuses while a node has a good copy, or does not answer. Without --confirm it only describes the drop, and exits with code 6.`,
+It refuses while a node has a good copy, or does not answer and is not being drained, removed or replaced.
+Without --confirm it only describes the drop, and exits with code 6.`,
 		Example: `  wqkv recover drop-file 9f86d081884c7d659a2feaa0c55ad015a3bf4f1b2b0b822cd15d6c15b0f00a08 --confirm`,
 		Args:    cobra.ExactArgs(1),
 	}

@@ -24,9 +24,7 @@ func TestFilesWithoutCopy(t *testing.T) {
 		cluster.KillNodes(c.ListMembers())
 		c.loseLargestFiles()
 		requireNoError(t, c.Heal(t.Context(), recoveryTimeout))
-		status := c.waitForStatus("an unavailable file in each shard", func(status *api.ClusterStatus) bool {
-			return len(status.UnavailableFiles) == c.ShardCount
-		})
+		files := c.waitForUnavailableFiles()
 		l.requireUnavailableOutcomes()
 
 		c.requireCommandError("has a good copy of archive file", "backup", c.getPath("incomplete"))
@@ -39,10 +37,10 @@ func TestFilesWithoutCopy(t *testing.T) {
 
 		wiped := c.shuffleMembers()[0]
 		cluster.KillNodes([]*cluster.Node{wiped})
-		c.requireCommandError("may have a good copy", "recover", "drop-file", status.UnavailableFiles[0].Name, "--confirm")
+		c.requireCommandError("may have a good copy", "recover", "drop-file", files[0].Name, "--confirm")
 		requireNoError(t, wiped.WipeDisk())
 		requireNoError(t, c.Heal(t.Context(), recoveryTimeout))
-		for _, file := range status.UnavailableFiles {
+		for _, file := range files {
 			c.runCommand("recover", "drop-file", file.Name, "--confirm")
 		}
 		c.heal()
@@ -52,6 +50,14 @@ func TestFilesWithoutCopy(t *testing.T) {
 			t.Fatal("no resend was refused, expected those of the dropped files to be")
 		}
 	})
+}
+
+// waitForUnavailableFiles follows loseLargestFiles.
+func (c *testCluster) waitForUnavailableFiles() []*api.UnavailableFile {
+	c.t.Helper()
+	return c.waitForStatus("an unavailable file in each shard", func(status *api.ClusterStatus) bool {
+		return len(status.UnavailableFiles) == c.ShardCount
+	}).UnavailableFiles
 }
 
 // requireUnavailableOutcomes sends every write once. Each must get its first outcome or be refused, and some must be.
@@ -112,4 +118,27 @@ func (c *testCluster) dropUnavailableFiles() error {
 		_, err = c.RunCommand(c.t.Context(), "backup", c.getPath("probe"))
 	}
 	return errors.Join(err, os.RemoveAll(c.getPath("probe")))
+}
+
+// The replacement waits for the lost files, so their drop must not wait for its end.
+func TestDropDuringReplacementOfDeadNode(t *testing.T) {
+	runWithReplicas(t, 5, func(t *testing.T, replicaCount int) {
+		c := startCluster(t, newConfig(t, "cluster", replicaCount))
+		l := c.openLedger("payments")
+		l.writePayments(300)
+		c.waitForIdleArchive()
+		dead := c.shuffleMembers()[0]
+		cluster.KillNodes([]*cluster.Node{dead})
+		c.loseLargestFiles()
+		added := c.startEmptyNode()
+		c.runCommand("node", "replace", dead.Name, added.Address, "--no-wait")
+		c.discardNode(dead, added)
+		for _, file := range c.waitForUnavailableFiles() {
+			c.runCommand("recover", "drop-file", file.Name, "--confirm")
+		}
+		c.runCommand("node", "replace", dead.Name, added.Address)
+		c.heal()
+		l.allowsForgetting = true
+		l.verify()
+	})
 }
