@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bunting.example/independent/record"
+	"bunting.example/wqkv/client"
 )
 
 // The balances are small beside the amounts, so that many debits are rejected.
@@ -27,10 +28,10 @@ func (r *run) createAccounts() error {
 	return r.putBalances(balances)
 }
 
-// putBalances creates keys, with identities that every protocol version accepts.
+// putBalances creates keys, with request IDs that every protocol version and every retention accepts.
 func (r *run) putBalances(balances map[string]int64) error {
 	for key, balance := range balances {
-		request := downgradeIdentity(addIdentity(record.Request{Method: record.Put, Key: key, Amount: balance}))
+		request := downgradeIdentity(record.Request{Method: record.Put, Key: key, Amount: balance, RequestID: client.NewRequestID().String()})
 		if response := r.send(r.targets.goClient, request, 30*time.Second); !response.Applied {
 			return fmt.Errorf("put of %s: %+v", key, response)
 		}
