@@ -22,6 +22,8 @@ const (
 	WatchWindowBytes = 2 << 20
 	// maxConsecutivePages lets a shard use up one pass over a file before the other shards have their turn.
 	maxConsecutivePages = 16
+	// pageGrowthFactor raises the limit of a page after one that was too small.
+	pageGrowthFactor = 12
 	// watchCursorInterval also shows the consumer that an idle stream is alive.
 	watchCursorInterval = time.Second
 	// watchFailureTimeout separates the first failed read of a shard from the one that ends the Watch.
@@ -52,8 +54,11 @@ type watchedShard struct {
 	progress *command.FeedProgress
 	// isScheduled means that the shard is queued or has a read in flight. isOutdated asks for another read after that.
 	isScheduled, isOutdated bool
-	// isBehind makes the next page large. pageCount counts the large pages of its turn.
-	isBehind  bool
+	// isBehind is HasMore of the last page.
+	isBehind bool
+	// pageBytes is the limit of the next page. It follows the shard's rate, so that the window has room for many shards.
+	pageBytes int
+	// pageCount counts the large pages of the shard's turn.
 	pageCount int
 	// failingSince is the start of the first read that has failed since the last progress, or zero.
 	failingSince time.Time
@@ -63,10 +68,9 @@ type watchedShard struct {
 // watchResult is the end of a read of shard, or of a ListAppliedIndexes if that is nil.
 type watchResult struct {
 	command.Result
-	shard       *watchedShard
-	responder   quorum.NodeID
-	sentAt      time.Time
-	windowBytes int
+	shard     *watchedShard
+	responder quorum.NodeID
+	sentAt    time.Time
 }
 
 // watchCall is one call of Router.Watch. Other goroutines use only results.
@@ -104,7 +108,7 @@ func (r *Router) Watch(ctx context.Context, request WatchRequest, deliver func(*
 		return err
 	}
 	w := &watchCall{router: r, caller: GetCaller(ctx), deliver: deliver}
-	w.results = make(chan *watchResult, WatchWindowBytes/command.SmallFeedPageBytes+maxWatchProbes)
+	w.results = make(chan *watchResult, WatchWindowBytes/command.MinFeedPageBytes+maxWatchProbes)
 	if err := w.openCursor(clusterMap, request); err != nil {
 		return err
 	}
@@ -158,7 +162,7 @@ func (w *watchCall) openCursor(clusterMap *placement.Map, request WatchRequest) 
 		if progress.InSnapshot {
 			w.snapshotCount++
 		}
-		w.shards = append(w.shards, watchedShard{id: id, progress: progress})
+		w.shards = append(w.shards, watchedShard{id: id, progress: progress, pageBytes: command.MinFeedPageBytes})
 	}
 	return nil
 }
@@ -231,15 +235,15 @@ func (w *watchCall) startReads() {
 		for ; len(*queue) > 0; *queue = (*queue)[1:] {
 			shard := (*queue)[0]
 			arguments := command.ReadFeedArguments{
-				FeedProgress: *shard.progress, FirstHash: w.cursor.Filter.FirstHash, LastHash: w.cursor.Filter.LastHash, IsLarge: shard.isBehind,
+				FeedProgress: *shard.progress, FirstHash: w.cursor.Filter.FirstHash, LastHash: w.cursor.Filter.LastHash, PageBytes: shard.pageBytes,
 			}
-			if w.windowBytes+arguments.GetPageBytes() > WatchWindowBytes {
+			if w.windowBytes+shard.pageBytes > WatchWindowBytes {
 				return
 			}
-			w.windowBytes += arguments.GetPageBytes()
+			w.windowBytes += shard.pageBytes
 			shard.isOutdated = false
 			request := arguments.BuildCommand([]byte(w.cursor.Filter.Prefix))
-			w.submitRequest(shard.id, &request, time.Time{}, &watchResult{shard: shard, windowBytes: arguments.GetPageBytes()})
+			w.submitRequest(shard.id, &request, time.Time{}, &watchResult{shard: shard})
 		}
 	}
 }
@@ -260,7 +264,7 @@ func (w *watchCall) handleResult(result *watchResult) *Error {
 		w.handleProbeResult(result)
 		return nil
 	}
-	w.windowBytes -= result.windowBytes
+	w.windowBytes -= shard.pageBytes
 	shard.isScheduled = false
 	if result.Status != command.StatusOK {
 		return w.handleFailedRead(result)
@@ -277,7 +281,7 @@ func (w *watchCall) handleResult(result *watchResult) *Error {
 	}
 	w.setProgress(shard, page.Next)
 	shard.noteRead(result.responder, page.AppliedIndex)
-	w.scheduleNextPage(shard, page.HasMore)
+	w.scheduleNextPage(shard, &page)
 	return nil
 }
 
@@ -309,9 +313,17 @@ func (w *watchCall) setProgress(shard *watchedShard, next command.FeedProgress) 
 	*shard.progress = next
 }
 
-func (w *watchCall) scheduleNextPage(shard *watchedShard, hasMore bool) {
-	isTurnContinued := hasMore && shard.isBehind && shard.pageCount < maxConsecutivePages
-	shard.isBehind = hasMore
+func (w *watchCall) scheduleNextPage(shard *watchedShard, page *command.FeedPage) {
+	isTurnContinued := page.HasMore && shard.pageBytes == command.LargeFeedPageBytes && shard.pageCount < maxConsecutivePages
+	shard.isBehind = page.HasMore
+	switch {
+	case page.Next.InSnapshot:
+		shard.pageBytes = command.LargeFeedPageBytes
+	case page.HasMore:
+		shard.pageBytes = min(pageGrowthFactor*shard.pageBytes, command.LargeFeedPageBytes)
+	default:
+		shard.pageBytes = min(command.MinFeedPageBytes+2*len(page.Changes), command.LargeFeedPageBytes)
+	}
 	if isTurnContinued {
 		shard.pageCount++
 		shard.isScheduled = true
@@ -319,7 +331,7 @@ func (w *watchCall) scheduleNextPage(shard *watchedShard, hasMore bool) {
 		return
 	}
 	shard.pageCount = 0
-	if hasMore || shard.isOutdated {
+	if page.HasMore || shard.isOutdated {
 		w.scheduleRead(shard)
 	}
 }
@@ -327,7 +339,7 @@ func (w *watchCall) scheduleNextPage(shard *watchedShard, hasMore bool) {
 // handleFailedRead leaves a read that may succeed later to the next poll. The other shards go on meanwhile.
 func (w *watchCall) handleFailedRead(result *watchResult) *Error {
 	shard := result.shard
-	shard.isBehind = false // it then takes less of the window
+	shard.pageBytes = command.MinFeedPageBytes // a shard that is down must not fill the window
 	shard.readAt = time.Time{}
 	if shard.failingSince.IsZero() {
 		shard.failingSince = result.sentAt

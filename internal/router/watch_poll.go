@@ -21,7 +21,7 @@ const (
 	maxReportAge = maxPollInterval * 3 / 2
 	// Each shard is read periodically, at most once in minPeriodicReadInterval, and all together once in periodicReadSpacing.
 	minPeriodicReadInterval = 2 * time.Second
-	periodicReadSpacing     = 10 * time.Millisecond
+	periodicReadSpacing     = 25 * time.Millisecond
 	// maxWatchProbes bounds the ListAppliedIndexes in flight, and watchProbeTimeout the duration of one.
 	maxWatchProbes    = 1024
 	watchProbeTimeout = time.Second

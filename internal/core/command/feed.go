@@ -11,9 +11,9 @@ import (
 // SnapshotChangeKind is the Change.Kind of a key's current value in a Watch with a snapshot.
 const SnapshotChangeKind = "snapshot"
 
-// The changes of a FeedPage end after the one that reaches its limit.
+// These bound ReadFeedArguments.PageBytes. Any one change fits in a large page.
 const (
-	SmallFeedPageBytes = 32 << 10
+	MinFeedPageBytes   = 2 << 10
 	LargeFeedPageBytes = 256 << 10
 )
 
@@ -61,25 +61,20 @@ type ReadFeedArguments struct {
 	FeedProgress
 	// Only the keys with a hash from FirstHash through LastHash are selected.
 	FirstHash, LastHash uint64
-	// IsLarge follows a page with HasMore. Only a large page reads a file or a part of the snapshot.
-	IsLarge bool
+	// PageBytes bounds the page's changes, apart from those of the snapshot.
+	PageBytes int
 }
 
-// GetPageBytes returns the limit of the page's changes, apart from those of the snapshot.
-func (a ReadFeedArguments) GetPageBytes() int {
-	if a.IsLarge {
-		return LargeFeedPageBytes
-	}
-	return SmallFeedPageBytes
-}
+// IsLarge reports whether the page may read a file or a part of the snapshot. A smaller one ends before those.
+func (a ReadFeedArguments) IsLarge() bool { return a.PageBytes == LargeFeedPageBytes }
 
 // ScansKeys reports whether the page includes the work of a Scan.
-func (a ReadFeedArguments) ScansKeys() bool { return a.InSnapshot && a.IsLarge }
+func (a ReadFeedArguments) ScansKeys() bool { return a.InSnapshot && a.IsLarge() }
 
 // BuildCommand returns the command that carries a.
 func (a ReadFeedArguments) BuildCommand(prefix []byte) Command {
 	value := codec.AppendUint64(codec.AppendUint64(a.AppendTo(nil), a.FirstHash), a.LastHash)
-	return Command{Kind: ReadFeed, Key: prefix, Value: codec.AppendBool(value, a.IsLarge)}
+	return Command{Kind: ReadFeed, Key: prefix, Value: binary.AppendUvarint(value, uint64(a.PageBytes))}
 }
 
 // GetReadFeed returns the arguments of a ReadFeed, and zeros for another kind.
@@ -91,7 +86,10 @@ func decodeReadFeed(value []byte) (ReadFeedArguments, error) {
 		FeedProgress: ReadFeedProgress(&reader),
 		FirstHash:    reader.Uint64(),
 		LastHash:     reader.Uint64(),
-		IsLarge:      reader.Bool(),
+		PageBytes:    reader.Count(LargeFeedPageBytes),
+	}
+	if arguments.PageBytes < MinFeedPageBytes {
+		reader.Fail()
 	}
 	return arguments, reader.Finish()
 }

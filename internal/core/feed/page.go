@@ -22,8 +22,9 @@ import (
 const (
 	// FileBatchBytes is what one pass over a file yields. A pass costs the same however little it keeps.
 	FileBatchBytes = 4 << 20
-	// maxVisitedFactor bounds the records that a page visits, selected or not, as a multiple of its limit.
+	// A page visits records, selected or not, up to maxVisitedFactor times its limit, and at least minVisitedBytes.
 	maxVisitedFactor = 8
+	minVisitedBytes  = 128 << 10
 )
 
 // Read is one ReadFeed, with all that it needs of its replica at one applied index.
@@ -67,7 +68,7 @@ func (r *Read) FindImmediateResult() (result command.Result, found bool) {
 	}
 	switch err := r.Snapshot.CheckPoint(r.GetPoint()); {
 	case errors.Is(err, history.ErrInFile):
-		return r.finishPage(), !r.Request.IsLarge
+		return r.finishPage(), !r.Request.IsLarge()
 	case err != nil:
 		return refusePoint(err), true
 	}
@@ -84,7 +85,7 @@ func refusePoint(err error) command.Result {
 // Run follows a FindImmediateResult that has found none. data is the content of FindFile, and is read only without a Batch.
 // An error is that of the file, which must not be passed.
 func (r *Read) Run(data io.ReaderAt) (command.Result, error) {
-	if r.Request.IsLarge {
+	if r.Request.IsLarge() {
 		r.page.Changes = make([]byte, 0, command.LargeFeedPageBytes+command.LargeFeedPageBytes/16)
 	}
 	if file := r.FindFile(); file == nil {
@@ -130,8 +131,7 @@ func (r *Read) visitBatch() {
 
 // visitRecord reports whether the page has passed stored.
 func (r *Read) visitRecord(stored historyfile.Record) bool {
-	limitBytes := r.Request.GetPageBytes()
-	if len(r.page.Changes) >= limitBytes || r.visitedBytes >= maxVisitedFactor*limitBytes {
+	if r.visitedBytes >= max(maxVisitedFactor*r.Request.PageBytes, minVisitedBytes) {
 		return false
 	}
 	if r.selectsKey(stored.Key) {
@@ -140,7 +140,11 @@ func (r *Read) visitRecord(stored historyfile.Record) bool {
 			return false
 		}
 		change := record.BuildChange()
-		r.page.Changes = change.AppendTo(r.page.Changes)
+		extended := change.AppendTo(r.page.Changes)
+		if len(extended) > r.Request.PageBytes {
+			return false
+		}
+		r.page.Changes = extended
 	}
 	r.visitedBytes += stored.CountBytes()
 	r.page.Next.Position = stored.Position

@@ -72,8 +72,8 @@ type testConsumer struct {
 }
 
 func (s *testShard) startConsumer(prefix string, lastHash uint64) *testConsumer {
-	c := &testConsumer{prefix: prefix, request: command.ReadFeedArguments{LastHash: lastHash}}
-	if result, err := c.readPage(s); err != nil || result.Status != command.StatusOK || c.request.IsLarge {
+	c := &testConsumer{prefix: prefix, request: command.ReadFeedArguments{LastHash: lastHash, PageBytes: command.MinFeedPageBytes}}
+	if result, err := c.readPage(s); err != nil || result.Status != command.StatusOK || c.request.IsLarge() {
 		s.t.Fatalf("the first page has the result %+v and the error %v, expected the end", result, err)
 	}
 	return c
@@ -95,14 +95,17 @@ func (c *testConsumer) readPage(s *testShard) (result command.Result, err error)
 		return result, err
 	}
 	page, err := command.DecodeFeedPage(result.Value)
-	if len(page.Changes) > c.request.GetPageBytes()+history.MaxRecordBytes {
-		s.t.Fatalf("the page has %d bytes, expected about %d at most", len(page.Changes), c.request.GetPageBytes())
+	if len(page.Changes) > c.request.PageBytes {
+		s.t.Fatalf("the page has %d bytes, expected %d at most", len(page.Changes), c.request.PageBytes)
 	}
 	for reader := codec.NewReader(page.Changes); reader.Len() > 0; {
 		c.versions = append(c.versions, command.ReadChange(&reader).Version)
 	}
 	c.request.FeedProgress = page.Next
-	c.request.IsLarge = page.HasMore
+	c.request.PageBytes = command.MinFeedPageBytes
+	if page.HasMore {
+		c.request.PageBytes = command.LargeFeedPageBytes
+	}
 	return result, err
 }
 
@@ -110,7 +113,7 @@ func (c *testConsumer) readPage(s *testShard) (result command.Result, err error)
 func (c *testConsumer) readToEnd(s *testShard) (command.Result, error) {
 	for {
 		result, err := c.readPage(s)
-		if err != nil || result.Status != command.StatusOK || !c.request.IsLarge {
+		if err != nil || result.Status != command.StatusOK || !c.request.IsLarge() {
 			return result, err
 		}
 	}
@@ -221,7 +224,7 @@ func TestSnapshotPageWaitsForAllEarlierChanges(t *testing.T) {
 	s := newTestShard(t)
 	request := s.startConsumer("", math.MaxUint64).request
 	request.InSnapshot = true
-	request.IsLarge = true
+	request.PageBytes = command.LargeFeedPageBytes
 	s.addChanges(command.MaxValueBytes, "a", "a", "a", "a", "a", "a")
 	keyPage := command.FinishScanPage(command.AppendScanEntry(nil, []byte("a"), []byte("70"), 6), 0, true)
 	var received []string

@@ -89,7 +89,7 @@ func (s *Shard) answerFeed(read passedRead) {
 	if file != nil {
 		page.Batch = state.takeBatch(file.Name, page.GetPoint())
 	}
-	usage, cost, limit := &state.memoryJobBytes, page.Request.GetPageBytes(), maxFeedMemoryJobBytes
+	usage, cost, limit := &state.memoryJobBytes, page.Request.PageBytes, maxFeedMemoryJobBytes
 	if file != nil && len(page.Batch.Records) == 0 {
 		usage, cost, limit = &state.fileJobCount, 1, MaxFeedFileJobs
 	}
