@@ -2,8 +2,10 @@ package engine_test
 
 import (
 	"testing"
+	"time"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/testsupport/scripted"
 )
 
 // A write that enters the log becomes unknown if its leader loses the quorum.
@@ -25,4 +27,18 @@ func TestRefusalsOfRestoreDoNotEnterTheLog(t *testing.T) {
 	c.ExpectStatus(c.Submit(1, command.RestoreArguments{Step: command.RestoreFinish, BackupID: 1}.BuildCommand()), command.StatusOK)
 	expectRefusal(old, command.StatusExpired)
 	c.Put(1, "new")
+}
+
+func TestFollowerServesReadsOnceTheRestoreIsAcknowledged(t *testing.T) {
+	t.Parallel()
+	c := startEmptyCluster(t)
+	c.ExpectStatus(c.Submit(1, buildRestoreStep(command.RestoreBegin)), command.StatusOK)
+	c.Advance(settleDelay)
+	c.ExpectStatus(c.Submit(1, buildRestoreStep(command.RestoreFinish)), command.StatusOK)
+	// The followers have the entry, and have not heard that it is committed.
+	c.Partition(1)
+	read := c.Submit(2, scripted.BuildGet())
+	c.Advance(20 * time.Millisecond)
+	c.Heal()
+	c.ExpectStatus(read, command.StatusNotFound)
 }

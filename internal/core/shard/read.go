@@ -130,6 +130,10 @@ func (s *Shard) answerOrWait(read request, body []byte, maxIndex uint64) {
 	default:
 		index = s.findLastWrite(read.keyHash)
 	}
+	// An entry without a key may have finished the restore.
+	if index <= s.GetAppliedIndex() && s.isClosed() {
+		index = s.replica.GetLog().GetLastIndex()
+	}
 	index = min(index, maxIndex)
 	if index > s.GetAppliedIndex() {
 		s.waitingReads = append(s.waitingReads, waitingRead{read, slices.Clone(body), index})
