@@ -208,7 +208,9 @@ type ArchiveFileCopy struct {
 	Shard       uint32 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
 	RecordCount uint64 `protobuf:"varint,4,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
 	// Every write in the file was first sent before this time.
-	SentBefore    *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=sent_before,json=sentBefore,proto3" json:"sent_before,omitempty"`
+	SentBefore *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=sent_before,json=sentBefore,proto3" json:"sent_before,omitempty"`
+	// The file has history. record_count and sent_before then also cover the shard's older history files.
+	IsHistory     bool `protobuf:"varint,6,opt,name=is_history,json=isHistory,proto3" json:"is_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +280,13 @@ func (x *ArchiveFileCopy) GetSentBefore() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *ArchiveFileCopy) GetIsHistory() bool {
+	if x != nil {
+		return x.IsHistory
+	}
+	return false
+}
+
 type DropArchiveFileRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The file's SHA-256, in hexadecimal.
@@ -339,7 +348,9 @@ type DropArchiveFileResponse struct {
 	RecordCount uint64                 `protobuf:"varint,3,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
 	// A write to the shard that was first sent before this time, and has no record in another file, is refused as expired.
 	// If the shard ever had a write without first_sent_at, so is one that was first sent before the drop.
-	SentBefore    *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=sent_before,json=sentBefore,proto3" json:"sent_before,omitempty"`
+	SentBefore *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=sent_before,json=sentBefore,proto3" json:"sent_before,omitempty"`
+	// The file has history, so no write is refused. The shard loses record_count changes, all from before sent_before.
+	IsHistory     bool `protobuf:"varint,5,opt,name=is_history,json=isHistory,proto3" json:"is_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +411,13 @@ func (x *DropArchiveFileResponse) GetSentBefore() *timestamppb.Timestamp {
 		return x.SentBefore
 	}
 	return nil
+}
+
+func (x *DropArchiveFileResponse) GetIsHistory() bool {
+	if x != nil {
+		return x.IsHistory
+	}
+	return false
 }
 
 type GetSettingsRequest struct {
@@ -4033,23 +4051,27 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	" \x01(\v2\x19.google.protobuf.DurationR\x10historyRetention\"A\n" +
 	"\x17CheckArchiveFileRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xb7\x01\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xd6\x01\n" +
 	"\x0fArchiveFileCopy\x12\x16\n" +
 	"\x06intact\x18\x01 \x01(\bR\x06intact\x12\x16\n" +
 	"\x06listed\x18\x02 \x01(\bR\x06listed\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12!\n" +
 	"\frecord_count\x18\x04 \x01(\x04R\vrecordCount\x12;\n" +
 	"\vsent_before\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"sentBefore\"F\n" +
+	"sentBefore\x12\x1d\n" +
+	"\n" +
+	"is_history\x18\x06 \x01(\bR\tisHistory\"F\n" +
 	"\x16DropArchiveFileRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aconfirm\x18\x02 \x01(\bR\aconfirm\"\xa9\x01\n" +
+	"\aconfirm\x18\x02 \x01(\bR\aconfirm\"\xc8\x01\n" +
 	"\x17DropArchiveFileResponse\x12\x18\n" +
 	"\adropped\x18\x01 \x01(\bR\adropped\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12!\n" +
 	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount\x12;\n" +
 	"\vsent_before\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"sentBefore\"\x14\n" +
+	"sentBefore\x12\x1d\n" +
+	"\n" +
+	"is_history\x18\x05 \x01(\bR\tisHistory\"\x14\n" +
 	"\x12GetSettingsRequest\"\xaa\x01\n" +
 	"\x12SetSettingsRequest\x12?\n" +
 	"\x06values\x18\x01 \x03(\v2'.wqkv.v1.SetSettingsRequest.ValuesEntryR\x06values\x12\x18\n" +

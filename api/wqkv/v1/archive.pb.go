@@ -30,8 +30,10 @@ type ArchiveStatus struct {
 	// Those of which it has no intact copy yet.
 	MissingCount uint64 `protobuf:"varint,3,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
 	MissingBytes uint64 `protobuf:"varint,4,opt,name=missing_bytes,json=missingBytes,proto3" json:"missing_bytes,omitempty"`
-	// The recent outcomes, which are in memory and not yet in a file.
-	TailBytes     uint64 `protobuf:"varint,5,opt,name=tail_bytes,json=tailBytes,proto3" json:"tail_bytes,omitempty"`
+	// The recent outcomes and changes, which are in memory and not yet in a file.
+	TailBytes uint64 `protobuf:"varint,5,opt,name=tail_bytes,json=tailBytes,proto3" json:"tail_bytes,omitempty"`
+	// The part of file_bytes that has history.
+	HistoryBytes  uint64 `protobuf:"varint,6,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +103,13 @@ func (x *ArchiveStatus) GetTailBytes() uint64 {
 	return 0
 }
 
+func (x *ArchiveStatus) GetHistoryBytes() uint64 {
+	if x != nil {
+		return x.HistoryBytes
+	}
+	return 0
+}
+
 // UnavailableFile is an archive file that a replica lacks, and that no node within its reach could provide.
 type UnavailableFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -112,7 +121,9 @@ type UnavailableFile struct {
 	// No write in the file is later. If the file is dropped, the shard may have forgotten any write up to this time.
 	LastUnixMs int64 `protobuf:"varint,5,opt,name=last_unix_ms,json=lastUnixMs,proto3" json:"last_unix_ms,omitempty"`
 	// The nodes that have searched for the file.
-	Reporters     []string `protobuf:"bytes,6,rep,name=reporters,proto3" json:"reporters,omitempty"`
+	Reporters []string `protobuf:"bytes,6,rep,name=reporters,proto3" json:"reporters,omitempty"`
+	// The file has history, and no outcomes. Writes do not need it; statements and the feed may.
+	IsHistory     bool `protobuf:"varint,7,opt,name=is_history,json=isHistory,proto3" json:"is_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +198,13 @@ func (x *UnavailableFile) GetReporters() []string {
 		return x.Reporters
 	}
 	return nil
+}
+
+func (x *UnavailableFile) GetIsHistory() bool {
+	if x != nil {
+		return x.IsHistory
+	}
+	return false
 }
 
 // DiskForecast extrapolates the growth of a node's replicas. Other files on its disk count only with their present size.
@@ -266,7 +284,7 @@ var File_wqkv_v1_archive_proto protoreflect.FileDescriptor
 
 const file_wqkv_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x15wqkv/v1/archive.proto\x12\awqkv.v1\"\xb6\x01\n" +
+	"\x15wqkv/v1/archive.proto\x12\awqkv.v1\"\xdb\x01\n" +
 	"\rArchiveStatus\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1d\n" +
@@ -275,7 +293,8 @@ const file_wqkv_v1_archive_proto_rawDesc = "" +
 	"\rmissing_count\x18\x03 \x01(\x04R\fmissingCount\x12#\n" +
 	"\rmissing_bytes\x18\x04 \x01(\x04R\fmissingBytes\x12\x1d\n" +
 	"\n" +
-	"tail_bytes\x18\x05 \x01(\x04R\ttailBytes\"\xbd\x01\n" +
+	"tail_bytes\x18\x05 \x01(\x04R\ttailBytes\x12#\n" +
+	"\rhistory_bytes\x18\x06 \x01(\x04R\fhistoryBytes\"\xdc\x01\n" +
 	"\x0fUnavailableFile\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -284,7 +303,9 @@ const file_wqkv_v1_archive_proto_rawDesc = "" +
 	"\frecord_count\x18\x04 \x01(\x04R\vrecordCount\x12 \n" +
 	"\flast_unix_ms\x18\x05 \x01(\x03R\n" +
 	"lastUnixMs\x12\x1c\n" +
-	"\treporters\x18\x06 \x03(\tR\treporters\"\xc6\x01\n" +
+	"\treporters\x18\x06 \x03(\tR\treporters\x12\x1d\n" +
+	"\n" +
+	"is_history\x18\a \x01(\bR\tisHistory\"\xc6\x01\n" +
 	"\fDiskForecast\x12\x1d\n" +
 	"\n" +
 	"room_bytes\x18\x01 \x01(\x04R\troomBytes\x12/\n" +

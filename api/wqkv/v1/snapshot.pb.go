@@ -282,11 +282,13 @@ type ShardPart struct {
 	// From protocol version 5, in one part of a backup: the identities that were applied and have no record here,
 	// as in internal/core/outcome/backup_horizons.go.
 	IdentityHorizons []byte `protobuf:"bytes,40,opt,name=identity_horizons,json=identityHorizons,proto3" json:"identity_horizons,omitempty"`
-	// From protocol version 5, in ReadShard: the shard's archive files, as in internal/core/archive/catalog_encoding.go.
-	// The values of all parts form one catalog.
+	// From protocol version 5, in ReadShard: the shard's outcome and history files, as in
+	// internal/core/historyfile/catalogs.go. The values of all parts form one encoding.
 	ArchiveCatalog []byte `protobuf:"bytes,41,opt,name=archive_catalog,json=archiveCatalog,proto3" json:"archive_catalog,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In the first part, unless the shard's history is off.
+	History       *ShardHistory `protobuf:"bytes,42,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardPart) Reset() {
@@ -459,6 +461,82 @@ func (x *ShardPart) GetArchiveCatalog() []byte {
 	return nil
 }
 
+func (x *ShardPart) GetHistory() *ShardHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+type ShardHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The position of the shard's last change, and the sum of the checksums of all its changes. The feed continues after it.
+	Position        uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Sum             uint64 `protobuf:"fixed64,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	RetentionMs     int64  `protobuf:"varint,3,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	RetainedSinceMs int64  `protobuf:"varint,4,opt,name=retained_since_ms,json=retainedSinceMs,proto3" json:"retained_since_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ShardHistory) Reset() {
+	*x = ShardHistory{}
+	mi := &file_wqkv_v1_snapshot_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardHistory) ProtoMessage() {}
+
+func (x *ShardHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_snapshot_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardHistory.ProtoReflect.Descriptor instead.
+func (*ShardHistory) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_snapshot_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ShardHistory) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *ShardHistory) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+func (x *ShardHistory) GetRetentionMs() int64 {
+	if x != nil {
+		return x.RetentionMs
+	}
+	return 0
+}
+
+func (x *ShardHistory) GetRetainedSinceMs() int64 {
+	if x != nil {
+		return x.RetainedSinceMs
+	}
+	return 0
+}
+
 type InDoubtTransfer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -470,7 +548,7 @@ type InDoubtTransfer struct {
 
 func (x *InDoubtTransfer) Reset() {
 	*x = InDoubtTransfer{}
-	mi := &file_wqkv_v1_snapshot_proto_msgTypes[4]
+	mi := &file_wqkv_v1_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +560,7 @@ func (x *InDoubtTransfer) String() string {
 func (*InDoubtTransfer) ProtoMessage() {}
 
 func (x *InDoubtTransfer) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_snapshot_proto_msgTypes[4]
+	mi := &file_wqkv_v1_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +573,7 @@ func (x *InDoubtTransfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InDoubtTransfer.ProtoReflect.Descriptor instead.
 func (*InDoubtTransfer) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_wqkv_v1_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *InDoubtTransfer) GetFrom() string {
@@ -540,7 +618,7 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\x11reads_suspensions\x18\b \x01(\bR\x10readsSuspensions\x12#\n" +
 	"\rreads_secrets\x18\t \x01(\bR\freadsSecrets\x12%\n" +
 	"\x0eformat_version\x18\n" +
-	" \x01(\rR\rformatVersion\"\xc3\x06\n" +
+	" \x01(\rR\rformatVersion\"\xf4\x06\n" +
 	"\tShardPart\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.wqkv.v1.EntryR\aentries\x12\x1f\n" +
@@ -568,7 +646,13 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"importRuns\x12,\n" +
 	"\x12has_all_tombstones\x18\x1f \x01(\bR\x10hasAllTombstones\x12+\n" +
 	"\x11identity_horizons\x18( \x01(\fR\x10identityHorizons\x12'\n" +
-	"\x0farchive_catalog\x18) \x01(\fR\x0earchiveCatalog\"M\n" +
+	"\x0farchive_catalog\x18) \x01(\fR\x0earchiveCatalog\x12/\n" +
+	"\ahistory\x18* \x01(\v2\x15.wqkv.v1.ShardHistoryR\ahistory\"\x8b\x01\n" +
+	"\fShardHistory\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x10\n" +
+	"\x03sum\x18\x02 \x01(\x06R\x03sum\x12!\n" +
+	"\fretention_ms\x18\x03 \x01(\x03R\vretentionMs\x12*\n" +
+	"\x11retained_since_ms\x18\x04 \x01(\x03R\x0fretainedSinceMs\"M\n" +
 	"\x0fInDoubtTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
@@ -590,30 +674,32 @@ func file_wqkv_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_wqkv_v1_snapshot_proto_rawDescData
 }
 
-var file_wqkv_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_wqkv_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_wqkv_v1_snapshot_proto_goTypes = []any{
 	(*ReadArchiveFileRequest)(nil), // 0: wqkv.v1.ReadArchiveFileRequest
 	(*ArchiveFilePart)(nil),        // 1: wqkv.v1.ArchiveFilePart
 	(*ReadShardRequest)(nil),       // 2: wqkv.v1.ReadShardRequest
 	(*ShardPart)(nil),              // 3: wqkv.v1.ShardPart
-	(*InDoubtTransfer)(nil),        // 4: wqkv.v1.InDoubtTransfer
-	(*Entry)(nil),                  // 5: wqkv.v1.Entry
+	(*ShardHistory)(nil),           // 4: wqkv.v1.ShardHistory
+	(*InDoubtTransfer)(nil),        // 5: wqkv.v1.InDoubtTransfer
+	(*Entry)(nil),                  // 6: wqkv.v1.Entry
 }
 var file_wqkv_v1_snapshot_proto_depIdxs = []int32{
-	5, // 0: wqkv.v1.ShardPart.entries:type_name -> wqkv.v1.Entry
-	4, // 1: wqkv.v1.ShardPart.in_doubt:type_name -> wqkv.v1.InDoubtTransfer
-	4, // 2: wqkv.v1.ShardPart.written_off:type_name -> wqkv.v1.InDoubtTransfer
-	2, // 3: wqkv.v1.Snapshots.ReadShard:input_type -> wqkv.v1.ReadShardRequest
-	2, // 4: wqkv.v1.Snapshots.ReadShardRows:input_type -> wqkv.v1.ReadShardRequest
-	0, // 5: wqkv.v1.Snapshots.ReadArchiveFile:input_type -> wqkv.v1.ReadArchiveFileRequest
-	3, // 6: wqkv.v1.Snapshots.ReadShard:output_type -> wqkv.v1.ShardPart
-	3, // 7: wqkv.v1.Snapshots.ReadShardRows:output_type -> wqkv.v1.ShardPart
-	1, // 8: wqkv.v1.Snapshots.ReadArchiveFile:output_type -> wqkv.v1.ArchiveFilePart
-	6, // [6:9] is the sub-list for method output_type
-	3, // [3:6] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 0: wqkv.v1.ShardPart.entries:type_name -> wqkv.v1.Entry
+	5, // 1: wqkv.v1.ShardPart.in_doubt:type_name -> wqkv.v1.InDoubtTransfer
+	5, // 2: wqkv.v1.ShardPart.written_off:type_name -> wqkv.v1.InDoubtTransfer
+	4, // 3: wqkv.v1.ShardPart.history:type_name -> wqkv.v1.ShardHistory
+	2, // 4: wqkv.v1.Snapshots.ReadShard:input_type -> wqkv.v1.ReadShardRequest
+	2, // 5: wqkv.v1.Snapshots.ReadShardRows:input_type -> wqkv.v1.ReadShardRequest
+	0, // 6: wqkv.v1.Snapshots.ReadArchiveFile:input_type -> wqkv.v1.ReadArchiveFileRequest
+	3, // 7: wqkv.v1.Snapshots.ReadShard:output_type -> wqkv.v1.ShardPart
+	3, // 8: wqkv.v1.Snapshots.ReadShardRows:output_type -> wqkv.v1.ShardPart
+	1, // 9: wqkv.v1.Snapshots.ReadArchiveFile:output_type -> wqkv.v1.ArchiveFilePart
+	7, // [7:10] is the sub-list for method output_type
+	4, // [4:7] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_snapshot_proto_init() }
@@ -628,7 +714,7 @@ func file_wqkv_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wqkv_v1_snapshot_proto_rawDesc), len(file_wqkv_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

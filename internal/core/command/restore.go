@@ -49,6 +49,9 @@ func decodeRestore(value []byte) (RestoreArguments, error) {
 
 func validateRestore(value []byte, maxValueBytes int) error {
 	a, err := decodeRestore(value)
+	if a.Step == RestoreChainedRecords {
+		maxValueBytes += maxRestoreExcessBytes
+	}
 	if err == nil && (a.BackupID == 0 || !a.Step.isKnown() || len(a.Records) > maxValueBytes) {
 		const format = "restore step %d has backup ID %x and %d bytes of records; expected a known step, a nonzero ID and at most %d bytes"
 		return fmt.Errorf(format, a.Step, a.BackupID, len(a.Records), maxValueBytes)

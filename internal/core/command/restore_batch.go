@@ -15,7 +15,10 @@ import (
 	"bunting.example/wqkv/internal/base/codec"
 )
 
-// MaxRestoreBatchBytes is the largest RestoreBatch.Records.
+// maxRestoreExcessBytes lets a batch have one change with a value of the largest size, its keys, identity and metadata.
+const maxRestoreExcessBytes = 4 << 10
+
+// MaxRestoreBatchBytes is the largest RestoreBatch.Records of several records.
 const MaxRestoreBatchBytes = MaxValueBytes - binary.MaxVarintLen16 - 8
 
 // RestoreCursor identifies the batches of a stream so far. It is 0 before the first.

@@ -25,15 +25,6 @@ func (e *Engine) markShardDirty(id quorum.ShardID) {
 	}
 }
 
-// ListArchiveFiles returns the files of a replica's catalog that the node believes it has.
-func (e *Engine) ListArchiveFiles(id quorum.ShardID) []*archive.Descriptor {
-	hosted := e.findShard(id)
-	if hosted == nil {
-		return nil
-	}
-	return hosted.GetFiles().ListIntactFiles()
-}
-
 // NoteDamagedArchiveFile makes the node verify a file, and fetch it again if it is damaged or missing.
 // It ignores a file that the node has deleted.
 func (e *Engine) NoteDamagedArchiveFile(key archive.Key) {

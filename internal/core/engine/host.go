@@ -102,8 +102,8 @@ type Options struct {
 	MaxPendingRequests int
 	MaxPendingBytes    int
 	Archive            filesync.Options
-	// MaxTailBytes bounds the outcomes that a shard takes while its frozen tail waits for a file, and so the next file.
-	// It must exceed Archive.TailBytes.
+	// MaxTailBytes bounds the outcomes, and the history, that a shard takes while their frozen tail waits for a file,
+	// and so the next file. It must exceed the sizes at which Archive freezes them.
 	MaxTailBytes int64
 }
 

@@ -5,20 +5,39 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"bunting.example/wqkv/internal/core/archive"
-	"bunting.example/wqkv/internal/core/outcome"
+	"bunting.example/wqkv/internal/core/historyfile"
 )
 
-// maxBuilds bounds the files that a node builds or saves at once. Each takes about four times its size in memory.
-var maxBuilds = [laneCount]int{tailLane: 4, mergeLane: 1}
+// maxBuilds bounds the files that a node builds or saves at once in each lane of a stage.
+// Each takes about four times its size in memory.
+var maxBuilds = [stageCount]int{tailStage: 4, mergeStage: 1}
 
-// builders are by lane, so that a tail does not retain the memory of a merge.
-var builders [laneCount]sync.Pool
+// The builders are by stage, so that a tail does not retain the memory of a merge.
+var outcomeBuilders, historyBuilders [stageCount]sync.Pool
 
-// loader fills builder with a file's records, and returns the summary that an independent pass gives for them.
-type loader func(builder *archive.Builder, disk archive.Disk) (archive.Summary, error)
+// fileReader returns the content of one of the replica's files.
+type fileReader = func(archive.Name) io.ReaderAt
+
+// buildPlan uses only immutable values.
+type buildPlan struct {
+	// inputs are the files that run reads.
+	inputs []*archive.Descriptor
+	// run builds and verifies the file.
+	run func(getData fileReader) build
+}
+
+// build is the result of a JobBuild.
+type build struct {
+	descriptor archive.Descriptor
+	// content is valid until release.
+	content []byte
+	release func()
+	err     error
+}
 
 func (s *Shard) startBuilds() {
 	for lane := range s.assignments {
@@ -26,55 +45,64 @@ func (s *Shard) startBuilds() {
 		if s.offer.tasks[lane].builder != s.getSelf() || current.isBuildStarted || isKnown(&s.offer.tasks[lane].file) {
 			continue
 		}
-		load := s.prepareLoader(lane)
-		if load == nil && s.state.AppliedIndex < s.offer.index || s.node.building[lane] >= maxBuilds[lane] {
+		plan, ok := s.prepareBuild(s.offer.tasks[lane].extent)
+		if !ok && s.state.AppliedIndex < s.offer.index || s.node.building[lane] >= maxBuilds[getStage(lane)] {
 			s.hasWork = true
 			continue
 		}
 		current.isBuildStarted = true
-		current.hasBuildFailed = load == nil
-		if load != nil {
-			s.startBuild(lane, load)
+		current.hasBuildFailed = !ok
+		if ok {
+			s.startBuild(lane, plan)
 		}
 	}
 }
 
-// prepareLoader returns nil unless the applied state has the task's records, and the disk has its inputs.
-func (s *Shard) prepareLoader(lane int) loader {
-	extent := s.offer.tasks[lane].extent
-	if lane == tailLane {
-		frozen := s.state.Frozen
-		if frozen == nil || frozen.GetExtent() != extent {
-			return nil
-		}
-		return func(builder *archive.Builder, _ archive.Disk) (archive.Summary, error) {
-			return loadTail(builder, frozen), nil
-		}
-	}
-	merge, ok := s.state.Catalog.PrepareMerge(extent)
-	if !ok {
-		return nil
-	}
-	for _, input := range merge.Inputs {
-		if !s.HasFile(input.Name) {
-			return nil
-		}
-	}
-	shard := s.replica.GetShard()
-	return func(builder *archive.Builder, disk archive.Disk) (archive.Summary, error) {
-		getData := func(name archive.Name) io.ReaderAt { return disk.GetData(archive.Key{Shard: shard, Name: name}) }
-		return loadMerge(builder, merge, getData)
-	}
+// prepareBuild reports false unless the applied state has the records of extent, and the disk has its inputs.
+func (s *Shard) prepareBuild(extent archive.Extent) (plan buildPlan, ok bool) {
+	plan, ok = s.state.getSeries(extent.Kind).prepareBuild(extent)
+	return plan, ok && !slices.ContainsFunc(plan.inputs, func(input *archive.Descriptor) bool { return !s.HasFile(input.Name) })
 }
 
-func loadTail(builder *archive.Builder, frozen *outcome.FrozenTail) archive.Summary {
-	frozen.LoadBuilder(builder)
-	return frozen.GetSummary()
+func (o *outcomeSeries) prepareBuild(extent archive.Extent) (plan buildPlan, ok bool) {
+	frozen := o.Frozen
+	if frozen != nil && frozen.GetExtent() == extent {
+		return buildPlan{run: func(fileReader) build {
+			return runBuilder(&outcomeBuilders[tailStage], func(builder *archive.Builder) (archive.Summary, error) {
+				frozen.LoadBuilder(builder)
+				return frozen.GetSummary(), nil
+			})
+		}}, true
+	}
+	merge, ok := o.Catalog.PrepareMerge(extent)
+	return buildPlan{inputs: merge.Inputs, run: func(getData fileReader) build {
+		return runBuilder(&outcomeBuilders[mergeStage], func(builder *archive.Builder) (archive.Summary, error) {
+			return loadMerge(builder, merge, getData)
+		})
+	}}, ok
+}
+
+func (h *historySeries) prepareBuild(extent archive.Extent) (plan buildPlan, ok bool) {
+	frozen := h.Frozen
+	if frozen != nil && frozen.GetExtent() == extent {
+		return buildPlan{run: func(fileReader) build {
+			return runBuilder(&historyBuilders[tailStage], func(builder *historyfile.Builder) (archive.Summary, error) {
+				frozen.LoadBuilder(builder)
+				return frozen.GetSummary(), nil
+			})
+		}}, true
+	}
+	inputs, ok := h.Catalog.PrepareMerge(extent)
+	return buildPlan{inputs: inputs, run: func(getData fileReader) build {
+		return runBuilder(&historyBuilders[mergeStage], func(builder *historyfile.Builder) (archive.Summary, error) {
+			return historyfile.SumFiles(inputs), builder.LoadMerge(inputs, getData)
+		})
+	}}, ok
 }
 
 // loadMerge reads the inputs twice unless their descriptors give the summary. No other replica checks a merged file
 // against its inputs, so a fault in the builder's memory would otherwise replace records on all of them.
-func loadMerge(builder *archive.Builder, merge archive.Merge, getData func(archive.Name) io.ReaderAt) (archive.Summary, error) {
+func loadMerge(builder *archive.Builder, merge archive.Merge, getData fileReader) (archive.Summary, error) {
 	expected, ok := merge.SumInputs()
 	if !ok {
 		if err := builder.LoadMerge(merge, getData); err != nil {
@@ -85,52 +113,64 @@ func loadMerge(builder *archive.Builder, merge archive.Merge, getData func(archi
 	return expected, builder.LoadMerge(merge, getData)
 }
 
-// build is the result of a JobBuild. content belongs to builder.
-type build struct {
-	builder    *archive.Builder
-	descriptor archive.Descriptor
-	content    []byte
+// fileBuilder is a pointer to an archive.Builder or a historyfile.Builder.
+type fileBuilder[Builder any] interface {
+	*Builder
+	Build() (archive.Descriptor, []byte, error)
 }
 
-func (b *build) run(load loader, disk archive.Disk) error {
-	expected, err := load(b.builder, disk)
-	if err != nil {
-		return err
+// runBuilder calls load, which adds a file's records and returns the summary that an independent pass gives for them.
+func runBuilder[Builder any, Pointer fileBuilder[Builder]](pool *sync.Pool, load func(Pointer) (archive.Summary, error)) (result build) {
+	builder, ok := pool.Get().(Pointer)
+	if !ok {
+		builder = new(Builder)
 	}
-	b.descriptor, b.content, err = b.builder.Build()
-	if err != nil {
-		return err
+	result.release = func() { pool.Put(builder) }
+	expected, err := load(builder)
+	if err == nil {
+		result.descriptor, result.content, err = builder.Build()
 	}
-	if b.descriptor.Summary != expected {
+	if err == nil {
+		err = result.verifyContent(expected)
+	}
+	result.err = err
+	return result
+}
+
+func (b *build) verifyContent(expected archive.Summary) error {
+	switch {
+	case b.descriptor.Summary != expected:
 		return fmt.Errorf("the built file has the summary %+v, expected %+v", b.descriptor.Summary, expected)
+	case b.descriptor.Kind == archive.HistoryKind:
+		return historyfile.File{Descriptor: &b.descriptor, Data: bytes.NewReader(b.content)}.VerifyRecords()
 	}
 	return archive.File{Descriptor: &b.descriptor, Data: bytes.NewReader(b.content)}.VerifyRecords()
 }
 
 // startBuild saves the file in a second job, because only then is its name known, which another job may be using.
-func (s *Shard) startBuild(lane int, load loader) {
+func (s *Shard) startBuild(lane int, plan buildPlan) {
 	s.node.building[lane]++
 	term := s.term
 	taskID := s.offer.tasks[lane].id
 	isCurrent := func() bool { return s.term == term && s.offer.tasks[lane].id == taskID }
-	result := build{builder: new(archive.Builder)}
-	if pooled, ok := builders[lane].Get().(*archive.Builder); ok {
-		result.builder = pooled
-	}
+	var result build
 	finish := func(hasFailed bool) {
 		s.node.building[lane]--
-		builders[lane].Put(result.builder)
+		result.release()
 		if isCurrent() {
 			s.assignments[lane].hasBuildFailed = hasFailed
 		}
 	}
-	var err error
-	s.startJob(JobBuild, func(disk archive.Disk) { err = result.run(load, disk) }, func() {
-		if damage, ok := errors.AsType[*archive.DamageError](err); ok {
+	shard := s.replica.GetShard()
+	run := func(disk archive.Disk) {
+		result = plan.run(func(name archive.Name) io.ReaderAt { return disk.GetData(archive.Key{Shard: shard, Name: name}) })
+	}
+	s.startJob(JobBuild, run, func() {
+		if damage, ok := errors.AsType[*archive.DamageError](result.err); ok {
 			s.NoteDamage(damage.Name)
 		}
 		existing := s.inventory.files[result.descriptor.Name]
-		if err != nil || !isCurrent() || existing != nil && existing.isBusy {
+		if result.err != nil || !isCurrent() || existing != nil && existing.isBusy {
 			finish(true)
 			return
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
 )
@@ -26,10 +27,12 @@ type coordinator struct {
 	lanes        [laneCount]lane
 	// lastTaskID also rotates the builders.
 	lastTaskID uint64
-	// freezeIndex is that of the unapplied Freeze, or 0. awaitedIndex is the lowest of it and the lanes' AddFiles, or noIndex.
-	freezeIndex, awaitedIndex uint64
-	// isMergeSettled means that the policy has no step for the present catalog.
-	isMergeSettled bool
+	// freezeIndexes has that of each kind's unapplied Freeze, or 0.
+	freezeIndexes [archive.KindCount]uint64
+	// awaitedIndex is the lowest of them and of the lanes' AddFiles, or noIndex.
+	awaitedIndex uint64
+	// isMergeSettled means that the kind's policy has no step for its present catalog.
+	isMergeSettled [archive.KindCount]bool
 	formerMembers  []formerMember
 	// shortageAt is since when the substitutes' copies have been needed, or 0.
 	shortageAt time.Duration
@@ -61,7 +64,10 @@ func (s *Shard) engageCoordinator() bool {
 
 func (s *Shard) advanceCoordinator() {
 	// A shard that has never frozen a tail has nothing to tell its members.
-	isNeeded := s.coordinator != nil || s.state.getTailNumber() > 1 || s.isTailFull()
+	isNeeded := s.coordinator != nil
+	for kind := range archive.KindCount {
+		isNeeded = isNeeded || s.state.getTails(kind).nextNumber > 1 || s.isTailFull(kind)
+	}
 	if !isNeeded || !s.engageCoordinator() {
 		return
 	}
@@ -78,8 +84,8 @@ func (s *Shard) advanceCoordinator() {
 	c.sendOffers()
 }
 
-func (c *coordinator) noteCatalogChange() {
-	c.isMergeSettled = false
+func (c *coordinator) noteCatalogChange(kind archive.Kind) {
+	c.isMergeSettled[kind] = false
 	c.hasNews = true
 }
 
@@ -132,7 +138,10 @@ func (c *coordinator) receiveReport(from quorum.NodeID, message *replica.Message
 func (c *coordinator) publishOffer() {
 	var buffer [2 * quorum.MaxMembers]quorum.NodeID
 	holders := c.appendHolders(buffer[:0])
-	tasks := [laneCount]task{c.lanes[tailLane].task, c.lanes[mergeLane].task}
+	var tasks [laneCount]task
+	for laneIndex := range c.lanes {
+		tasks[laneIndex] = c.lanes[laneIndex].task
+	}
 	needsAllFiles := c.updateShortage()
 	if !c.hasNews && tasks == c.offer.tasks && needsAllFiles == c.offer.needsAllFiles && slices.Equal(holders, c.offer.holders) {
 		return

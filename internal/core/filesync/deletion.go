@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/historyfile"
 	"bunting.example/wqkv/internal/core/replica"
 )
 
@@ -35,12 +36,12 @@ func (s *Shard) updateFlushedCommit() {
 }
 
 func (s *Shard) isPinned(candidate *file) bool {
-	hasFile := func(pinned archive.Catalog) bool { return pinned.HasFile(candidate.descriptor) }
+	hasFile := func(pinned historyfile.Catalogs) bool { return pinned.HasFile(candidate.descriptor) }
 	return candidate.descriptor != nil && slices.ContainsFunc(s.state.PinnedCatalogs, hasFile)
 }
 
-func (s *Shard) observePins(catalogs []archive.Catalog) {
-	if slices.EqualFunc(catalogs, s.state.PinnedCatalogs, func(left, right archive.Catalog) bool { return left.IsSame(&right) }) {
+func (s *Shard) observePins(catalogs []historyfile.Catalogs) {
+	if slices.EqualFunc(catalogs, s.state.PinnedCatalogs, func(left, right historyfile.Catalogs) bool { return left.IsSame(&right) }) {
 		return
 	}
 	for pinned := range s.inventory.iterate(pinnedQueue) {

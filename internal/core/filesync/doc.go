@@ -1,5 +1,5 @@
-// Package filesync keeps the archive files of a node's replicas in step with their catalogs. It does no I/O and reads
-// no clock: disk work is a Job, and a copy from a peer is a Fetch.
+// Package filesync keeps the outcome and history files of a node's replicas in step with their catalogs. It does no I/O
+// and reads no clock: disk work is a Job, and a copy from a peer is a Fetch.
 //
 // A shard's leader has a coordinator, which turns a frozen tail or a merge step into a task. It publishes its tasks in
 // an offer, and each member, the leader included, answers with a report. One member builds the task's file, the others

@@ -71,6 +71,8 @@ type inventory struct {
 	// listedBytes is the size of the listedCount files of the catalog, and missingBytes that of those that are not intact.
 	listedCount               int
 	listedBytes, missingBytes int64
+	// kindBytes divides listedBytes by kind.
+	kindBytes [archive.KindCount]int64
 }
 
 func (v *inventory) findOrAdd(name archive.Name) *file {
@@ -101,6 +103,7 @@ func (v *inventory) listFile(descriptor *archive.Descriptor, addedAt time.Durati
 	added.resetRounds()
 	v.listedCount++
 	v.listedBytes += descriptor.GetFileBytes()
+	v.kindBytes[descriptor.Kind] += descriptor.GetFileBytes()
 	v.requeue(added)
 }
 
@@ -110,6 +113,7 @@ func (v *inventory) unlistFile(descriptor *archive.Descriptor, deletableIndex ui
 	removed.deletableIndex = deletableIndex
 	v.listedCount--
 	v.listedBytes -= descriptor.GetFileBytes()
+	v.kindBytes[descriptor.Kind] -= descriptor.GetFileBytes()
 	v.requeue(removed)
 }
 

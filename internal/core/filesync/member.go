@@ -17,8 +17,9 @@ type member struct {
 	term        uint64
 	offer       offer
 	assignments [laneCount]assignment
-	// completeIndex and freezeTail are those of report.
-	completeIndex, freezeTail uint64
+	// completeIndex and freezeTails are those of report.
+	completeIndex uint64
+	freezeTails   [archive.KindCount]uint64
 
 	// report is the latest in term. Its sequence rises for as long as the process runs.
 	report                         report
@@ -136,8 +137,10 @@ func (s *Shard) sendReport() {
 
 // buildReport returns the zero report while the leader has asked nothing and the member needs nothing.
 func (s *Shard) buildReport() (built report) {
-	if s.freezeTail == s.state.getTailNumber() {
-		built.freezeTail = s.freezeTail
+	for kind := range archive.KindCount {
+		if s.freezeTails[kind] == s.state.getTails(kind).nextNumber {
+			built.freezeTails[kind] = s.freezeTails[kind]
+		}
 	}
 	if s.offer.sequence == 0 {
 		return built

@@ -29,12 +29,17 @@ const (
 // IsMessage reports whether Shard.Receive handles kind.
 func IsMessage(kind replica.MessageKind) bool { return OfferMessage <= kind && kind <= DamageNotice }
 
-// A shard has at most one task in each lane, so that no tail waits for a merge.
+// A shard has at most one task in each lane, which is a stage of one kind of file. So no tail waits for a merge.
 const (
-	tailLane = iota
-	mergeLane
-	laneCount
+	tailStage = iota
+	mergeStage
+	stageCount
+	laneCount = stageCount * int(archive.KindCount)
 )
+
+func getStage(lane int) int { return lane % stageCount }
+
+func getKind(lane int) archive.Kind { return archive.Kind(lane / stageCount) }
 
 // task is one attempt to add a file.
 type task struct {
@@ -78,8 +83,8 @@ type report struct {
 	coverage      coverage
 	// completeIndex is the index of an offer, at or after which the member has had every listed file. It is 0 after damage.
 	completeIndex uint64
-	// freezeTail asks to freeze the tail with that number, because the member's node is over its budget.
-	freezeTail uint64
+	// freezeTails ask, by kind, to freeze the tail with that number, because the member's node is over its budget.
+	freezeTails [archive.KindCount]uint64
 }
 
 type taskProgress struct {
@@ -123,6 +128,10 @@ func (o *offer) appendTo(dst []byte) []byte {
 	dst = codec.AppendBool(appendUvarints(dst, o.sequence, o.index), o.needsAllFiles)
 	for lane := range o.tasks {
 		current := &o.tasks[lane]
+		if current.id == 0 {
+			dst = append(dst, 0)
+			continue
+		}
 		tails := current.extent.Tails
 		hashes := current.extent.Hashes
 		dst = appendUvarints(dst, current.id, uint64(current.builder), tails.First, tails.Last, hashes.First, hashes.Last)
@@ -138,10 +147,14 @@ func decodeOffer(encoded []byte) (offer, error) {
 	reader := codec.NewReader(encoded)
 	decoded := offer{sequence: reader.Uvarint(), index: reader.Uvarint(), needsAllFiles: reader.Bool()}
 	for lane := range decoded.tasks {
+		id := reader.Uvarint()
+		if id == 0 {
+			continue
+		}
 		decoded.tasks[lane] = task{
-			id:      reader.Uvarint(),
+			id:      id,
 			builder: quorum.NodeID(reader.Uvarint()),
-			extent:  archive.Extent{Tails: readRange(&reader), Hashes: readRange(&reader)},
+			extent:  archive.Extent{Kind: getKind(lane), Tails: readRange(&reader), Hashes: readRange(&reader)},
 			file:    readDescriptor(&reader),
 		}
 	}
@@ -152,7 +165,8 @@ func decodeOffer(encoded []byte) (offer, error) {
 }
 
 func (r *report) appendTo(dst []byte) []byte {
-	dst = appendUvarints(dst, r.offerSequence, uint64(r.coverage), r.completeIndex, r.freezeTail)
+	dst = appendUvarints(dst, r.offerSequence, uint64(r.coverage), r.completeIndex)
+	dst = appendUvarints(dst, r.freezeTails[:]...)
 	for lane := range r.progress {
 		progress := &r.progress[lane]
 		dst = appendDescriptor(dst, &progress.built)
@@ -167,7 +181,9 @@ func decodeReport(encoded []byte) (report, error) {
 		offerSequence: reader.Uvarint(),
 		coverage:      coverage(reader.Count(int(coversAll))),
 		completeIndex: reader.Uvarint(),
-		freezeTail:    reader.Uvarint(),
+	}
+	for kind := range decoded.freezeTails {
+		decoded.freezeTails[kind] = reader.Uvarint()
 	}
 	for lane := range decoded.progress {
 		decoded.progress[lane] = taskProgress{

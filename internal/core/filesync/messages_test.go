@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/historyfile"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
@@ -18,8 +19,9 @@ func buildSamples(t testing.TB) (offer, report) {
 		t.Fatal(err)
 	}
 	sampleOffer := offer{sequence: 1, index: 2, needsAllFiles: true, holders: []quorum.NodeID{7, 1 << 63}}
-	sampleOffer.tasks[mergeLane] = task{id: 4, builder: 1 << 62, extent: extent, file: built}
-	sampleReport := report{offerSequence: 1, coverage: coversAll, completeIndex: 3, freezeTail: 4}
+	sampleOffer.tasks[mergeStage] = task{id: 4, builder: 1 << 62, extent: extent, file: built}
+	sampleOffer.tasks[laneCount-1] = task{id: 5, builder: 1, extent: historyfile.GetExtent(2, 7)}
+	sampleReport := report{offerSequence: 1, coverage: coversAll, completeIndex: 3, freezeTails: [...]uint64{4, 5}}
 	sampleReport.progress = [laneCount]taskProgress{{built: built, hasFile: true}, {hasBuildFailed: true}}
 	return sampleOffer, sampleReport
 }

@@ -36,10 +36,11 @@ type Node struct {
 
 	// The shards do nothing until isListed, which means that their inventories have the files on the disk.
 	isListingStarted, isListed bool
-	// tailBytes and listedBytes are sums over shards, and archivingCount counts those that list a file.
-	tailBytes, listedBytes int64
-	archivingCount         int
-	budgetAt               time.Duration
+	// These are sums over shards. outcomeBytes is the part of listedBytes that has filters, and archivingCount counts
+	// the shards that list such a file.
+	tailBytes, listedBytes, outcomeBytes int64
+	archivingCount                       int
+	budgetAt                             time.Duration
 	// freeDiskBytes is the latest argument of SetFreeDiskBytes.
 	freeDiskBytes int64
 
@@ -99,18 +100,35 @@ func (n *Node) listFiles() {
 // requestFreezes asks the leaders to freeze the largest tails, until the rest take three quarters of the budget.
 // A tail that cannot be frozen counts as gone, so it does not turn the other shards' tails into tiny files.
 func (n *Node) requestFreezes() {
-	largestFirst := slices.Clone(n.shards)
-	slices.SortStableFunc(largestFirst, func(left, right *Shard) int {
-		return cmp.Compare(right.state.TailBytes, left.state.TailBytes)
-	})
+	type candidate struct {
+		shard *Shard
+		kind  archive.Kind
+		tails
+	}
+	var largestFirst []candidate
+	for _, attached := range n.shards {
+		for kind := range archive.KindCount {
+			largestFirst = append(largestFirst, candidate{attached, kind, attached.state.getTails(kind)})
+		}
+	}
+	slices.SortStableFunc(largestFirst, func(left, right candidate) int { return cmp.Compare(right.tailBytes, left.tailBytes) })
 	remainingBytes := n.tailBytes
 	for _, large := range largestFirst {
 		if remainingBytes <= n.options.TailBudgetBytes/4*3 {
 			break
 		}
-		remainingBytes -= large.state.TailBytes
-		large.freezeTail = large.state.getTailNumber()
-		n.host.WakeShard(large.replica.GetShard())
+		remainingBytes -= large.tailBytes
+		large.shard.freezeTails[large.kind] = large.nextNumber
+		n.host.WakeShard(large.shard.replica.GetShard())
+	}
+}
+
+// countInventory adds a replica's listed files to the node's sums, or with the sign -1 subtracts them.
+func (n *Node) countInventory(counted *inventory, sign int) {
+	n.listedBytes += int64(sign) * counted.listedBytes
+	n.outcomeBytes += int64(sign) * counted.kindBytes[archive.OutcomeKind]
+	if counted.kindBytes[archive.OutcomeKind] > 0 {
+		n.archivingCount += sign
 	}
 }
 
@@ -118,9 +136,10 @@ func (n *Node) requestFreezes() {
 // by the size of the catalogs. The merges keep the filters of the young runs within it.
 func (s *Shard) GetFilterShareBytes() int64 {
 	n := s.node
-	if s.inventory.listedBytes == 0 {
+	outcomeBytes := s.inventory.kindBytes[archive.OutcomeKind]
+	if outcomeBytes == 0 {
 		return 0
 	}
-	share := (1/float64(n.archivingCount) + float64(s.inventory.listedBytes)/float64(n.listedBytes)) / 2
+	share := (1/float64(n.archivingCount) + float64(outcomeBytes)/float64(n.outcomeBytes)) / 2
 	return int64(share * float64(n.options.FilterBytes))
 }

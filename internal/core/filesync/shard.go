@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/historyfile"
 	"bunting.example/wqkv/internal/core/outcome"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
@@ -18,30 +19,17 @@ const resendInterval = 200 * time.Millisecond
 type Store interface {
 	// CanPropose reports whether the leader may log one of the two entries below. They return its index.
 	CanPropose() bool
-	ProposeFreeze(tail uint64, drainBytes int64) uint64
+	ProposeFreeze(kind archive.Kind, tail uint64, drainBytes int64) uint64
 	ProposeAddFile(file archive.Descriptor) uint64
 }
 
 // State is a replica's applied state. It is zero while the replica has none.
 type State struct {
 	outcome.ArchiveStatus
+	History      HistoryStatus
 	AppliedIndex uint64
 	// PinnedCatalogs are those of backups in progress.
-	PinnedCatalogs []archive.Catalog
-}
-
-// getTailNumber returns the number that the tail gets when it is frozen.
-func (s *State) getTailNumber() uint64 {
-	if s.Frozen != nil {
-		return s.Frozen.Number + 1
-	}
-	return s.Catalog.GetLastTail() + 1
-}
-
-// needsFile reports whether an AddFile for extent would be accepted.
-func (s *State) needsFile(extent archive.Extent) bool {
-	_, isMergeStep := s.Catalog.PrepareMerge(extent)
-	return isMergeStep || s.Frozen != nil && s.Frozen.GetExtent() == extent
+	PinnedCatalogs []historyfile.Catalogs
 }
 
 // Shard has the files of one replica. Its driver calls Observe and Advance whenever IsDue.
@@ -94,38 +82,40 @@ func (s *Shard) NoteStateReplaced() {
 
 // Observe passes the applied state. It may be omitted while an apply job owns that.
 func (s *Shard) Observe(state State) {
-	s.node.tailBytes += state.TailBytes - s.state.TailBytes
+	s.node.tailBytes += state.sumTailBytes() - s.state.sumTailBytes()
 	s.isStateContinuous = s.isStateContinuous && state.AppliedIndex >= s.state.AppliedIndex
 	if !state.Catalog.IsSame(&s.state.Catalog) {
-		s.observeCatalog(&state)
+		s.observeCatalog(archive.OutcomeKind, state.AppliedIndex, func(added, removed fileVisitor) {
+			state.Catalog.VisitChanges(&s.state.Catalog, added, removed)
+		})
+	}
+	if !state.History.Catalog.IsSame(&s.state.History.Catalog) {
+		s.observeCatalog(archive.HistoryKind, state.AppliedIndex, func(added, removed fileVisitor) {
+			state.History.Catalog.VisitChanges(&s.state.History.Catalog, added, removed)
+		})
 	}
 	s.observePins(state.PinnedCatalogs)
 	s.state = state
 	s.isStateContinuous = s.hasState()
 }
 
-func (s *Shard) observeCatalog(next *State) {
-	n := s.node
-	n.listedBytes -= s.inventory.listedBytes
-	if s.inventory.listedBytes > 0 {
-		n.archivingCount--
-	}
+type fileVisitor = func(*archive.Descriptor)
+
+func (s *Shard) observeCatalog(kind archive.Kind, appliedIndex uint64, visitChanges func(added, removed fileVisitor)) {
+	s.node.countInventory(&s.inventory, -1)
 	// A state that replaces the previous one may be older, and then its log will list the removed files again.
 	var addedAt time.Duration
 	var deletableIndex uint64
 	if s.isStateContinuous {
 		addedAt = s.getNow()
-		deletableIndex = next.AppliedIndex
+		deletableIndex = appliedIndex
 	}
-	next.Catalog.VisitChanges(&s.state.Catalog,
+	visitChanges(
 		func(added *archive.Descriptor) { s.inventory.listFile(added, addedAt) },
 		func(removed *archive.Descriptor) { s.inventory.unlistFile(removed, deletableIndex) })
-	n.listedBytes += s.inventory.listedBytes
-	if s.inventory.listedBytes > 0 {
-		n.archivingCount++
-	}
+	s.node.countInventory(&s.inventory, 1)
 	if s.coordinator != nil {
-		s.coordinator.noteCatalogChange()
+		s.coordinator.noteCatalogChange(kind)
 	}
 }
 

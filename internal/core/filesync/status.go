@@ -15,7 +15,9 @@ type Status struct {
 	// FileCount and FileBytes are those of the catalog. MissingCount and MissingBytes are the part without an intact local copy.
 	FileCount, MissingCount int
 	FileBytes, MissingBytes int64
-	// TailBytes includes the frozen tail.
+	// HistoryBytes is the part of FileBytes that has history.
+	HistoryBytes int64
+	// TailBytes is for both kinds, and includes the frozen tails.
 	TailBytes int64
 	// UnavailableFiles are the first of the missing files that no reachable node has provided.
 	UnavailableFiles []*archive.Descriptor
@@ -28,10 +30,11 @@ func (s *Shard) GetStatus() Status {
 	status := Status{
 		FileCount: s.inventory.listedCount, MissingCount: s.inventory.countMissing(),
 		FileBytes: s.inventory.listedBytes, MissingBytes: s.inventory.missingBytes,
-		TailBytes: s.state.TailBytes,
+		HistoryBytes: s.inventory.kindBytes[archive.HistoryKind],
 	}
-	if s.state.Frozen != nil {
-		status.TailBytes += s.state.Frozen.CountBytes()
+	for kind := range archive.KindCount {
+		current := s.state.getTails(kind)
+		status.TailBytes += current.tailBytes + current.frozenBytes
 	}
 	for unavailable := range s.inventory.iterate(unavailableQueue) {
 		if len(status.UnavailableFiles) == maxReportedFiles {
@@ -47,16 +50,6 @@ func (s *Shard) GetStatus() Status {
 
 // GetListedBytes returns Status.FileBytes in constant time.
 func (s *Shard) GetListedBytes() int64 { return s.inventory.listedBytes }
-
-// ListIntactFiles returns the listed files that the node believes it has.
-func (s *Shard) ListIntactFiles() (files []*archive.Descriptor) {
-	for listed := range s.state.Catalog.ListFiles(archive.AllHashes) {
-		if s.HasFile(listed.Name) {
-			files = append(files, listed)
-		}
-	}
-	return files
-}
 
 // Inspection is the part of a replica's files that tests check.
 type Inspection struct {

@@ -8,8 +8,8 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
-// laneLimits are the constants of a lane.
-var laneLimits = [laneCount]struct {
+// stageLimits are the constants of the lanes of a stage.
+var stageLimits = [stageCount]struct {
 	// timeout ends a task, and doubles with each failure in a row.
 	timeout time.Duration
 	// A node leads at most maxTasks tasks that are younger than pacedAge.
@@ -17,16 +17,14 @@ var laneLimits = [laneCount]struct {
 	maxTasks int
 	pacedAge time.Duration
 }{
-	tailLane:  {timeout: 2 * time.Second, maxTasks: 16, pacedAge: 500 * time.Millisecond},
-	mergeLane: {timeout: 10 * time.Second, maxTasks: 2, pacedAge: 5 * time.Second},
+	tailStage:  {timeout: 2 * time.Second, maxTasks: 16, pacedAge: 500 * time.Millisecond},
+	mergeStage: {timeout: 10 * time.Second, maxTasks: 2, pacedAge: 5 * time.Second},
 }
 
 const (
 	maxDoublings = 4
 	// taskRetryDelay follows the second failure in a row, and doubles with each further one.
 	taskRetryDelay = 100 * time.Millisecond
-	// filterBytesPerRecord is that of archive.Filter.
-	filterBytesPerRecord = 2.3
 )
 
 // lane is the leader's state for one sequence of tasks.
@@ -51,7 +49,7 @@ type lane struct {
 type taskPacer struct{ startTimes []time.Duration }
 
 func (p *taskPacer) acquire(laneIndex int, now time.Duration) bool {
-	limits := laneLimits[laneIndex]
+	limits := stageLimits[getStage(laneIndex)]
 	p.startTimes = slices.DeleteFunc(p.startTimes, func(startedAt time.Duration) bool { return now-startedAt > limits.pacedAge })
 	if len(p.startTimes) >= limits.maxTasks {
 		return false
@@ -67,39 +65,44 @@ func (p *taskPacer) release(startedAt time.Duration) {
 	}
 }
 
-func (s *Shard) isTailFull() bool {
-	limitBytes := s.node.options.TailBytes
-	return limitBytes > 0 && (s.state.TailBytes >= limitBytes || s.state.IsFreezeDue)
+func (s *Shard) isTailFull(kind archive.Kind) bool {
+	return s.node.options.TailBytes > 0 && s.state.getSeries(kind).isTailFull(&s.node.options)
 }
 
 func (c *coordinator) advanceTasks() {
 	for laneIndex := range c.lanes {
 		c.advanceTask(laneIndex)
 	}
-	c.freezeTail()
 	c.awaitedIndex = noIndex
+	for kind := range archive.KindCount {
+		c.freezeTail(kind)
+		c.awaitIndex(c.freezeIndexes[kind])
+	}
 	for laneIndex := range c.lanes {
 		c.startTask(laneIndex)
 		c.shard.hasWork = c.shard.hasWork || c.lanes[laneIndex].task.id != 0
-	}
-	for _, index := range [...]uint64{c.freezeIndex, c.lanes[tailLane].addIndex, c.lanes[mergeLane].addIndex} {
-		if index != 0 {
-			c.awaitedIndex = min(c.awaitedIndex, index)
-		}
+		c.awaitIndex(c.lanes[laneIndex].addIndex)
 	}
 }
 
-func (c *coordinator) freezeTail() {
+// awaitIndex ignores 0.
+func (c *coordinator) awaitIndex(index uint64) {
+	if index != 0 {
+		c.awaitedIndex = min(c.awaitedIndex, index)
+	}
+}
+
+func (c *coordinator) freezeTail(kind archive.Kind) {
 	s := c.shard
-	if c.freezeIndex > s.state.AppliedIndex {
+	if c.freezeIndexes[kind] > s.state.AppliedIndex {
 		return
 	}
-	c.freezeIndex = 0
-	number := s.state.getTailNumber()
-	isRequested := s.node.options.TailBytes > 0 && s.state.TailBytes > 0 &&
-		slices.ContainsFunc(c.members, func(member memberState) bool { return member.report.freezeTail == number })
-	if s.state.Frozen == nil && (s.isTailFull() || isRequested) && s.store.CanPropose() {
-		c.freezeIndex = s.store.ProposeFreeze(number, s.node.options.TailBytes)
+	c.freezeIndexes[kind] = 0
+	current := s.state.getTails(kind)
+	isRequested := s.node.options.TailBytes > 0 && current.tailBytes > 0 &&
+		slices.ContainsFunc(c.members, func(member memberState) bool { return member.report.freezeTails[kind] == current.nextNumber })
+	if !current.hasFrozen && (s.isTailFull(kind) || isRequested) && s.store.CanPropose() {
+		c.freezeIndexes[kind] = s.store.ProposeFreeze(kind, current.nextNumber, s.node.options.TailBytes)
 	}
 }
 
@@ -122,7 +125,7 @@ func (c *coordinator) startTask(laneIndex int) {
 	current.builderBootID = s.node.host.GetBootID(current.task.builder)
 	current.startedAt = s.getNow()
 	current.sequence = c.offer.sequence + 1
-	if laneIndex == tailLane && current.failureCount == 0 {
+	if extent.Kind == archive.OutcomeKind && getStage(laneIndex) == tailStage && current.failureCount == 0 {
 		// The leader applies the AddFile on the event loop, which would otherwise sum the records.
 		frozen := s.state.Frozen
 		s.startJob(JobBuild, func(archive.Disk) { frozen.GetSummary() }, func() {})
@@ -131,19 +134,16 @@ func (c *coordinator) startTask(laneIndex int) {
 
 func (c *coordinator) planExtent(laneIndex int) (extent archive.Extent, ok bool) {
 	s := c.shard
+	kind := getKind(laneIndex)
 	switch {
-	case laneIndex == tailLane && s.state.Frozen != nil:
-		return s.state.Frozen.GetExtent(), true
-	case laneIndex == tailLane || c.isMergeSettled:
+	case getStage(laneIndex) == tailStage:
+		current := s.state.getTails(kind)
+		return current.frozenExtent, current.hasFrozen
+	case c.isMergeSettled[kind]:
 		return archive.Extent{}, false
 	}
-	policy := archive.MergePolicy{
-		MaxYoungRecords: max(int(float64(s.GetFilterShareBytes())/filterBytesPerRecord/2), 1),
-		TierRunCount:    s.node.options.TierRunCount,
-		FileBytes:       s.node.options.MergedFileBytes,
-	}
-	extent, ok = policy.PlanMerge(&s.state.Catalog)
-	c.isMergeSettled = !ok
+	extent, ok = s.state.getSeries(kind).planMerge(s)
+	c.isMergeSettled[kind] = !ok
 	return extent, ok
 }
 
@@ -170,7 +170,7 @@ func (c *coordinator) chooseBuilder(laneIndex int) (best quorum.NodeID) {
 			selectIf(candidate.node == current.failedBuilder, failedLast) |
 			selectIf(health.Down, down)
 		// After a failure every member gets its turn, since one that lacks some file may still have these inputs.
-		if laneIndex == mergeLane && current.failureCount < 2 {
+		if getStage(laneIndex) == mergeStage && current.failureCount < 2 {
 			penalty |= selectIf(candidate.report.coverage == coversSome, lacksInputs)
 		}
 		if best == 0 || penalty < bestPenalty {
@@ -217,7 +217,7 @@ func (l *lane) getProgress(laneIndex int, member *memberState) taskProgress {
 func (c *coordinator) isTaskLost(laneIndex int) bool {
 	s := c.shard
 	current := &c.lanes[laneIndex]
-	timeout := max(laneLimits[laneIndex].timeout, 2*current.lastDuration)
+	timeout := max(stageLimits[getStage(laneIndex)].timeout, 2*current.lastDuration)
 	if s.getNow()-current.startedAt > timeout<<min(current.failureCount, maxDoublings) {
 		return true
 	}
@@ -237,7 +237,7 @@ func (c *coordinator) isTaskLost(laneIndex int) bool {
 func (c *coordinator) endTask(laneIndex int, hasFailed bool) {
 	current := &c.lanes[laneIndex]
 	c.shard.node.pacing[laneIndex].release(current.startedAt)
-	next := lane{lastDuration: min(c.shard.getNow()-current.startedAt, laneLimits[laneIndex].timeout<<maxDoublings)}
+	next := lane{lastDuration: min(c.shard.getNow()-current.startedAt, stageLimits[getStage(laneIndex)].timeout<<maxDoublings)}
 	if hasFailed {
 		next.lastDuration = current.lastDuration
 		next.failureCount = current.failureCount + 1

@@ -48,8 +48,7 @@ func (s *Snapshot) GetRetentionMs() int64 { return s.retentionMs }
 
 // GetRetainedSinceMs returns the Unix time from which every change has a record. Earlier ones may have one.
 func (s *Snapshot) GetRetainedSinceMs() int64 {
-	// The horizon is one second after the latest time that is gone, rounded up.
-	return max(s.retainedSinceMs, (int64(s.catalog.GetHorizon())-1)*1000+1)
+	return max(s.retainedSinceMs, s.catalog.GetRetainedSinceMs())
 }
 
 // GetStart returns the point before the oldest record. A period without records skips a position, so that no earlier point spans it.

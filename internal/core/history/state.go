@@ -106,9 +106,10 @@ func (s *State) AppendRestored(stored historyfile.Record) bool {
 	return true
 }
 
-// RestoreRetainedSince follows the last AppendRestored, with the latest retained_since of the backup's shards.
-func (s *State) RestoreRetainedSince(unixMs int64) {
+// RestoreRetainedSince precedes the first AppendRestored. It reports false if history is off.
+func (s *State) RestoreRetainedSince(unixMs int64) bool {
 	if s.IsEnabled() {
 		s.retainedSinceMs = unixMs
 	}
+	return s.IsEnabled()
 }

@@ -275,6 +275,12 @@ func (f *FrozenTail) GetSummary() archive.Summary {
 // CountBytes returns the size of the encoded records.
 func (f *FrozenTail) CountBytes() int64 { return f.records.countBytes() }
 
+// LoadBuilder starts the file of f in builder, and adds all records.
+func (f *FrozenTail) LoadBuilder(builder *historyfile.Builder) {
+	builder.Reset(f.GetExtent(), f.records.getStart(), f.GetSummary().RecordCount)
+	f.VisitRecords(builder.AddRecord)
+}
+
 // VisitRecords visits all records in the order of their positions.
 func (f *FrozenTail) VisitRecords(visit func(historyfile.Record)) {
 	f.records.visitAfter(0, func(record historyfile.Record) bool {

@@ -41,6 +41,12 @@ func (c *Catalog) GetEnd() Point { return c.end }
 // GetHorizon returns a time after that of every record that is gone, or 0 if none is.
 func (c *Catalog) GetHorizon() archive.Time { return c.horizon }
 
+// GetRetainedSinceMs returns the first Unix millisecond after every record that is gone.
+func (c *Catalog) GetRetainedSinceMs() int64 {
+	// The horizon is one second after the latest such time, rounded up.
+	return (int64(c.horizon)-1)*1000 + 1
+}
+
 // FindFile returns the file that has position, or nil.
 func (c *Catalog) FindFile(position uint64) *archive.Descriptor {
 	index := sort.Search(len(c.files), func(index int) bool { return GetEnd(c.files[index]).Position >= position })

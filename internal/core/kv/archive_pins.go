@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/historyfile"
 )
 
 // maxArchivePins bounds the catalogs whose files concurrent and abandoned backups keep on disk.
@@ -16,7 +16,7 @@ const maxArchivePins = maxSavepoints
 
 type archivePin struct {
 	leaseID uint64
-	catalog archive.Catalog
+	catalog historyfile.Catalogs
 	leaseTimer
 }
 
@@ -34,8 +34,8 @@ func (s *savepointState) renewPin(leaseID uint64) bool {
 }
 
 // addPin keeps catalog for leaseID, which has no pin yet.
-func (s *savepointState) addPin(leaseID uint64, catalog archive.Catalog) {
-	if catalog.GetLastTail() > 0 && len(s.pins) < maxArchivePins {
+func (s *savepointState) addPin(leaseID uint64, catalog historyfile.Catalogs) {
+	if catalog.HasHadFiles() && len(s.pins) < maxArchivePins {
 		s.pins = append(s.pins, archivePin{leaseID, catalog, leaseTimer{isRenewed: true}})
 	}
 }
@@ -53,7 +53,7 @@ func (s *savepointState) expirePins(now time.Duration) {
 
 // ListPinnedCatalogs returns the catalogs whose files a backup may still read at the monotonic time now.
 // A pin can end by its timeout, without a log entry.
-func (s *Store) ListPinnedCatalogs(now time.Duration) (catalogs []archive.Catalog) {
+func (s *Store) ListPinnedCatalogs(now time.Duration) (catalogs []historyfile.Catalogs) {
 	for _, pin := range s.savepoints.pins {
 		if !pin.isExpired(now) {
 			catalogs = append(catalogs, pin.catalog)
@@ -62,8 +62,13 @@ func (s *Store) ListPinnedCatalogs(now time.Duration) (catalogs []archive.Catalo
 	// A Credit or an export can create a savepoint before the step by which a backup leases it.
 	for _, young := range s.savepoints.list {
 		if len(young.backupLeaseIDs) == 0 && !young.firstLease.isExpired(now) {
-			catalogs = append(catalogs, *young.view.Outcomes.GetCatalog())
+			catalogs = append(catalogs, young.view.GetCatalogs())
 		}
 	}
 	return catalogs
+}
+
+// GetCatalogs returns the view's outcome and history files.
+func (s *View) GetCatalogs() historyfile.Catalogs {
+	return historyfile.Catalogs{Outcomes: *s.Outcomes.GetCatalog(), History: *s.History.GetCatalog()}
 }

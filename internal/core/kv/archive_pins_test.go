@@ -19,7 +19,7 @@ func expectPinnedTails(t *testing.T, shard *kvtest.Shard, now time.Duration, exp
 	t.Helper()
 	var lastTails []uint64
 	for _, catalog := range shard.ListPinnedCatalogs(now) {
-		lastTails = append(lastTails, catalog.GetLastTail())
+		lastTails = append(lastTails, catalog.Outcomes.GetLastTail())
 	}
 	if fmt.Sprint(lastTails) != fmt.Sprint(expected) {
 		t.Errorf("the pinned catalogs end at the tails %v, expected %v", lastTails, expected)

@@ -120,7 +120,7 @@ func (s *Store) applySnapshotStep(index uint64, encoded []byte, result *command.
 		}
 		leased := s.findSavepoint(request.Number)
 		if request.IsBackup && !s.savepoints.renewPin(request.LeaseID) && leased != nil {
-			s.savepoints.addPin(request.LeaseID, *leased.view.Outcomes.GetCatalog())
+			s.savepoints.addPin(request.LeaseID, leased.view.GetCatalogs())
 		}
 		if leased != nil && leased.addLease(request) {
 			leased.keepers = cmp.Or(leased.keepers, request.Keepers)

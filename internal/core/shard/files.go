@@ -21,7 +21,9 @@ func (s *Shard) observeFiles() {
 		s.env.Lookups.SetCatalog(s.GetShard(), &archive.Catalog{})
 	default:
 		store := s.machine.getStore()
+		changes := store.GetHistory()
 		s.files.Observe(filesync.State{
+			History:        filesync.HistoryStatus{Catalog: *changes.GetCatalog(), Frozen: changes.GetFrozenTail(), TailBytes: changes.GetTailBytes()},
 			ArchiveStatus:  store.GetOutcomes().GetArchiveStatus(),
 			AppliedIndex:   s.GetAppliedIndex(),
 			PinnedCatalogs: store.ListPinnedCatalogs(s.env.Now),
@@ -38,7 +40,10 @@ func (f *fileStore) CanPropose() bool {
 	return s.getVersion() >= protocol.Version5 && s.canProposeChange()
 }
 
-func (f *fileStore) ProposeFreeze(tail uint64, drainBytes int64) uint64 {
+func (f *fileStore) ProposeFreeze(kind archive.Kind, tail uint64, drainBytes int64) uint64 {
+	if kind == archive.HistoryKind {
+		return f.replica.Propose(new(command.FreezeHistoryArguments{Tail: tail}.BuildCommand()).AppendTo(nil))
+	}
 	freeze := command.FreezeArguments{Tail: tail, UnixMs: f.env.Host.ReadWallTime().LatestMs, DrainBytes: drainBytes}
 	return f.replica.Propose(new(freeze.BuildCommand()).AppendTo(nil))
 }

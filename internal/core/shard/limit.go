@@ -35,7 +35,10 @@ func (s *Shard) hasRoom() bool {
 	return s.HasCapacity() && !s.isOversized && !s.isTailFull() || s.GetShard() == quorum.SystemShard
 }
 
-func (s *Shard) isTailFull() bool { return s.machine.getOutcomes().GetTailBytes() > s.env.MaxTailBytes }
+func (s *Shard) isTailFull() bool {
+	store := s.machine.getStore()
+	return max(store.GetOutcomes().GetTailBytes(), store.GetHistory().GetTailBytes()) > s.env.MaxTailBytes
+}
 
 // buildLimitRefusal returns the answer to a new write while hasRoom is false.
 func (s *Shard) buildLimitRefusal() command.Result {
@@ -50,7 +53,7 @@ func (s *Shard) describeLimit() string {
 	case !s.HasCapacity():
 		return s.env.Host.DescribeResourceLimit()
 	case s.isTailFull():
-		return fmt.Sprintf("over %d KiB of outcomes of shard %d wait for an archive file", s.env.MaxTailBytes>>10, s.GetShard())
+		return fmt.Sprintf("over %d KiB of outcomes or history of shard %d wait for an archive file", s.env.MaxTailBytes>>10, s.GetShard())
 	}
 	return fmt.Sprintf("shard %d is much larger than the others, and its nodes keep their last memory or disk space for those", s.GetShard())
 }

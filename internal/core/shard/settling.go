@@ -37,6 +37,9 @@ func (s *Shard) needsRoom(body []byte) bool {
 	switch store := s.machine.getStore(); request.Kind {
 	case command.Put, command.Add, command.Import, command.Transfer:
 		return !store.GetOutcomes().HasRecord(&request, command.PeekCheck(body))
+	case command.Credit:
+		// Credits alone can fill a merchant's shard with history. A refused one is resent, and its source soon refuses new transfers.
+		return store.GetHistory().IsEnabled() && (s.isOversized || store.GetHistory().GetTailBytes() > s.env.MaxTailBytes)
 	case command.Restore:
 		return len(request.GetRestore().Records) > 0
 	case command.Resolve, command.Capture, command.Void:

@@ -27,6 +27,14 @@ const DatedHoldRecord RecordKind = 36
 // length. It needs protocol version 5.
 const ArchivedOutcomeRecord RecordKind = 78
 
+// These need protocol version 5, and a shard whose history is on.
+const (
+	// ChangeRecord is a record of history: its time, and its key and its body with their lengths.
+	ChangeRecord RecordKind = 96
+	// HistoryStartRecord is a key hash (8) that selects a shard, and its retained_since. Only a restore sends it.
+	HistoryStartRecord RecordKind = 97
+)
+
 // Record is an encoded record, and what a backup must know of it.
 type Record struct {
 	Encoded []byte

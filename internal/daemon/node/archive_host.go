@@ -48,6 +48,7 @@ func fitArchiveOptions(options *engine.Options, memoryLimitBytes int64) {
 	filterShareBytes := memoryLimitBytes / filterMemoryDivisor
 	files.FilterBytes = min(cmp.Or(files.FilterBytes, filterShareBytes), filterShareBytes)
 	files.TailBytes = min(files.TailBytes, options.MaxTailBytes/minTailHeadroomFactor)
+	files.HistoryTailFactor = min(files.HistoryTailFactor, options.MaxTailBytes/minTailHeadroomFactor/max(files.TailBytes, 1))
 	files.TailBudgetBytes = min(files.TailBudgetBytes, memoryLimitBytes/tailBudgetMemoryDivisor)
 	files.MergedFileBytes = min(files.MergedFileBytes, int(memoryLimitBytes/mergedFileMemoryDivisor))
 }

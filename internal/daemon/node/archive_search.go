@@ -9,6 +9,7 @@ import (
 
 	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/engine"
+	"bunting.example/wqkv/internal/core/historyfile"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
@@ -17,6 +18,8 @@ type ArchiveFileCopy struct {
 	// Descriptor is nil unless the catalog of the replica of Shard lists the file.
 	Descriptor *archive.Descriptor
 	Shard      quorum.ShardID
+	// Dropped describes the records that a drop of the listed file gives up.
+	Dropped archive.Summary
 	// IsIntact is independent of Descriptor, because a replica that has lost its state keeps its files.
 	IsIntact bool
 }
@@ -30,7 +33,7 @@ func (n *Node) SearchArchiveFile(ctx context.Context, name archive.Name) (Archiv
 	var found ArchiveFileCopy
 	for _, replica := range status.Shards {
 		found.Shard = replica.Shard
-		found.Descriptor, err = n.findDescriptor(ctx, replica.Shard, name)
+		found.Descriptor, found.Dropped, err = n.findDescriptor(ctx, replica.Shard, name)
 		if err != nil {
 			return found, err
 		}
@@ -56,19 +59,24 @@ func (n *Node) SearchArchiveFile(ctx context.Context, name archive.Name) (Archiv
 }
 
 // findDescriptor returns nil if the replica has no state, or does not list the file.
-func (n *Node) findDescriptor(ctx context.Context, shard quorum.ShardID, name archive.Name) (*archive.Descriptor, error) {
+func (n *Node) findDescriptor(ctx context.Context, shard quorum.ShardID, name archive.Name) (file *archive.Descriptor, dropped archive.Summary, err error) {
 	_, view, err := n.OpenView(ctx, shard)
 	if errors.Is(err, engine.ErrNoReplica) {
-		return nil, nil
+		return nil, dropped, nil
 	}
 	if err != nil {
-		return nil, err
+		return nil, dropped, err
 	}
 	defer view.Release()
 	for file := range view.Outcomes.GetCatalog().ListFiles(archive.AllHashes) {
 		if file.Name == name {
-			return file, nil
+			return file, file.Summary, nil
 		}
 	}
-	return nil, nil
+	files := view.History.GetCatalog().GetFiles()
+	index := slices.IndexFunc(files, func(file *archive.Descriptor) bool { return file.Name == name })
+	if index < 0 {
+		return nil, dropped, nil
+	}
+	return files[index], historyfile.SumFiles(files[:index+1]), nil
 }

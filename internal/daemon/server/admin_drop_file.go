@@ -46,8 +46,9 @@ func (s *server) CheckArchiveFile(ctx context.Context, request *connect.Request[
 	if found.Descriptor != nil {
 		response.Listed = true
 		response.Shard = uint32(found.Shard)
-		response.RecordCount = uint64(found.Descriptor.RecordCount)
-		response.SentBefore = timestamppb.New(time.Unix(int64(found.Descriptor.MaxTime)+1, 0))
+		response.RecordCount = uint64(found.Dropped.RecordCount)
+		response.SentBefore = timestamppb.New(time.Unix(int64(found.Dropped.MaxTime)+1, 0))
+		response.IsHistory = found.Descriptor.Kind == archive.HistoryKind
 	}
 	return connect.NewResponse(response), nil
 }
@@ -63,13 +64,15 @@ func (s *server) DropArchiveFile(ctx context.Context, request *connect.Request[w
 	if err != nil {
 		return nil, err
 	}
-	response := &wqkvv1.DropArchiveFileResponse{Shard: file.Shard, RecordCount: file.RecordCount, SentBefore: file.SentBefore}
+	response := &wqkvv1.DropArchiveFileResponse{Shard: file.Shard, RecordCount: file.RecordCount, SentBefore: file.SentBefore, IsHistory: file.IsHistory}
 	if !request.Msg.Confirm {
 		return connect.NewResponse(response), nil
 	}
-	_, err = s.changeSettings(ctx, func(current *placement.Map) (*placement.Map, error) { return current.RequireFirstSend(), nil })
-	if err != nil {
-		return nil, annotateError(err, "set require_first_sent_at")
+	if !file.IsHistory {
+		_, err = s.changeSettings(ctx, func(current *placement.Map) (*placement.Map, error) { return current.RequireFirstSend(), nil })
+		if err != nil {
+			return nil, annotateError(err, "set require_first_sent_at")
+		}
 	}
 	drop := command.DropFileArguments{Name: name, UnixMs: time.Now().UnixMilli()}.BuildCommand()
 	// A rejection means that the catalog no longer lists the file, as after a resend of this entry.

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/filesync"
 	"bunting.example/wqkv/internal/core/lookup"
@@ -14,14 +15,14 @@ import (
 // maxUnavailableFiles bounds a node's status, which a status page collects from every node.
 const maxUnavailableFiles = 100
 
-// convertArchiveStatus returns nil for a replica without outcomes in a tail or a file.
+// convertArchiveStatus returns nil for a replica without records in a tail or a file.
 func convertArchiveStatus(status *filesync.Status) *wqkvv1.ArchiveStatus {
 	if status.FileCount == 0 && status.TailBytes == 0 {
 		return nil
 	}
 	return &wqkvv1.ArchiveStatus{
 		FileCount: uint64(status.FileCount), FileBytes: uint64(status.FileBytes), TailBytes: uint64(status.TailBytes),
-		MissingCount: uint64(status.MissingCount), MissingBytes: uint64(status.MissingBytes),
+		MissingCount: uint64(status.MissingCount), MissingBytes: uint64(status.MissingBytes), HistoryBytes: uint64(status.HistoryBytes),
 	}
 }
 
@@ -42,6 +43,7 @@ func (s *server) addArchiveStatus(ctx context.Context, status *wqkvv1.NodeStatus
 			status.UnavailableFiles = append(status.UnavailableFiles, &wqkvv1.UnavailableFile{
 				Shard: uint32(shard.Shard), Name: file.Name.String(), SizeBytes: uint64(file.GetFileBytes()),
 				RecordCount: uint64(file.RecordCount), LastUnixMs: int64(file.MaxTime) * 1000, Reporters: []string{s.config.Name},
+				IsHistory: file.Kind == archive.HistoryKind,
 			})
 		}
 	}

@@ -58,6 +58,9 @@ func describeVersion4Omission(view *kv.View) string {
 	for range view.Outcomes.GetCatalog().ListFiles(archive.AllHashes) {
 		return "the idempotency keys in the archive files"
 	}
+	if view.History.GetStart() != view.History.GetEnd() {
+		return "the history of changes"
+	}
 	if view.Payments.HasHoldWithFirstSend() {
 		return "the first_sent_at of open holds"
 	}

@@ -31,6 +31,7 @@ func SumArchives(a, b *wqkvv1.ArchiveStatus) *wqkvv1.ArchiveStatus {
 		MissingCount: a.GetMissingCount() + b.MissingCount,
 		MissingBytes: a.GetMissingBytes() + b.MissingBytes,
 		TailBytes:    a.GetTailBytes() + b.TailBytes,
+		HistoryBytes: a.GetHistoryBytes() + b.HistoryBytes,
 	}
 }
 
@@ -74,7 +75,11 @@ func DescribeArchive(status *wqkvv1.ClusterStatus) string {
 		prefix = "at least "
 	}
 	archive := status.GetArchive()
-	return fmt.Sprintf("%s%s in %d files, and %s in memory", prefix, humanize.IBytes(archive.GetFileBytes()), archive.GetFileCount(),
+	history := ""
+	if archive.GetHistoryBytes() > 0 {
+		history = fmt.Sprintf(" (%s of history)", humanize.IBytes(archive.HistoryBytes))
+	}
+	return fmt.Sprintf("%s%s in %d files%s, and %s in memory", prefix, humanize.IBytes(archive.GetFileBytes()), archive.GetFileCount(), history,
 		humanize.IBytes(archive.GetTailBytes()))
 }
 
@@ -128,7 +133,7 @@ func describeDisk(node *wqkvv1.NodeSummary) (notes []string) {
 // ListStorageWarnings reports the shards that refuse writes or risk outcomes although they serve, and the disks that fill.
 func ListStorageWarnings(status *wqkvv1.ClusterStatus) (warnings []string) {
 	if len(status.UnavailableFiles) > 0 {
-		warnings = append(warnings, fmt.Sprintf("%d archive files have no good copy within reach, so the writes that need them are refused. "+
+		warnings = append(warnings, fmt.Sprintf("%d archive files have no good copy within reach, so the requests that need them are refused. "+
 			"Start the nodes that are down. If a file is lost for good, run `wqkv recover drop-file NAME`.", len(status.UnavailableFiles)))
 	}
 	if len(status.ShardsRefusingData) > 0 {

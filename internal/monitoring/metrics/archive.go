@@ -11,6 +11,7 @@ func (s *NodeState) collectArchive(e emitter) {
 		shard := &s.Status.Shards[index]
 		total.FileCount += shard.Archive.FileCount
 		total.FileBytes += shard.Archive.FileBytes
+		total.HistoryBytes += shard.Archive.HistoryBytes
 		total.MissingCount += shard.Archive.MissingCount
 		total.MissingBytes += shard.Archive.MissingBytes
 		total.TailBytes += shard.Archive.TailBytes
@@ -20,11 +21,12 @@ func (s *NodeState) collectArchive(e emitter) {
 	}
 	e.emitGauge("archive_files", "Archive files that this node's replicas should have.", float64(total.FileCount))
 	e.emitGauge("archive_bytes", "Size of those files.", float64(total.FileBytes))
+	e.emitGauge("archive_history_bytes", "The part of that size that has history.", float64(total.HistoryBytes))
 	e.emitGauge("archive_missing_files", "Archive files of which this node has no intact copy yet.", float64(total.MissingCount))
 	e.emitGauge("archive_missing_bytes", "Size of those files.", float64(total.MissingBytes))
 	e.emitGauge("archive_unavailable_files", "Missing files that no node within reach could provide; at most 100 per replica.", unavailableCount)
 	e.emitCounter("archive_repairs_total", "Damaged or removed archive files that this node has replaced from peers.", s.ArchiveRepairCount)
-	e.emitGauge("archive_tail_bytes", "Outcomes in memory that are not in an archive file yet.", float64(total.TailBytes))
+	e.emitGauge("archive_tail_bytes", "Outcomes and changes in memory that are not in an archive file yet.", float64(total.TailBytes))
 	e.emitGauge("shards_lacking_copies", "Shards that this node leads with an archive file on fewer replicas than it should be.", lackingCount)
 	e.emitGauge("shards_refusing_data", "Shards that this node leads and that refuse new data at a memory or disk limit.", refusingCount)
 

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/archive"
 )
 
@@ -120,17 +119,4 @@ func (d archiveDirectory) retainFiles(files []archiveFile) error {
 		return fmt.Errorf("%d archive files are absent or have another size: %w", len(sizes), fs.ErrNotExist)
 	}
 	return syncPath(string(d))
-}
-
-// decodeCatalog parses the joined ShardPart.archive_catalog of one shard, which is empty if the shard has no archive.
-func decodeCatalog(encoded []byte) (catalog archive.Catalog, err error) {
-	if len(encoded) == 0 {
-		return catalog, nil
-	}
-	reader := codec.NewReader(encoded)
-	catalog = archive.ReadCatalog(&reader)
-	if err := reader.Finish(); err != nil {
-		return catalog, fmt.Errorf("decode the catalog of archive files: %w", err)
-	}
-	return catalog, nil
 }

@@ -23,6 +23,7 @@ import (
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/base/timeutil"
 	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/historyfile"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/network/identity"
@@ -50,10 +51,10 @@ type archiveFile struct {
 }
 
 // listArchiveFiles returns each name once. Files of few tails are first, because they are merged soonest.
-func listArchiveFiles(catalogs []archive.Catalog) (files []archiveFile) {
+func listArchiveFiles(catalogs []historyfile.Catalogs) (files []archiveFile) {
 	isListed := map[archive.Name]bool{} // empty files of two shards can be equal
 	for index := range catalogs {
-		for descriptor := range catalogs[index].ListFiles(archive.AllHashes) {
+		for descriptor := range catalogs[index].IterateFiles {
 			if !isListed[descriptor.Name] {
 				isListed[descriptor.Name] = true
 				files = append(files, archiveFile{quorum.ShardID(index + 1), descriptor})
@@ -83,7 +84,7 @@ func (f fileFailure) buildError() error {
 	}
 	// A node's code would select the exit code, so f.err is not wrapped.
 	return fmt.Errorf("no replica of shard %d has a good copy of archive file %s; see `wqkv status`. "+
-		"With --salvage, the backup omits such files and treats their idempotency keys as forgotten: %s", f.shard, f.Name, f.err.Error())
+		"With --salvage, the backup omits such files and treats their idempotency keys or history as forgotten: %s", f.shard, f.Name, f.err.Error())
 }
 
 // archiveDownload collects the archive files of one backup, through all its snapshots.

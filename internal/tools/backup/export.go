@@ -17,6 +17,8 @@ import (
 type ExportSummary struct {
 	RowCount    int64       `json:"rows"`
 	Consistency Consistency `json:"consistency"`
+	// Cursor is that of the feed after the rows. It is empty while history is off.
+	Cursor string `json:"cursor,omitempty"`
 	*Totals
 	// heldByKey has the amounts of Totals.Held and Totals.InTransit under the keys that they were debited from.
 	heldByKey amountsByKey
@@ -47,6 +49,7 @@ func (s *Source) VisitRows(ctx context.Context, prefix string, progress bulk.Pro
 		summary.Consistency = taken.getConsistency()
 		for index := range shards {
 			progress("exporting", float64(index)/float64(len(shards)))
+			shards[index] = shardContent{}
 			reader := shardReader{Source: s, snapshot: taken, index: index, rowPrefix: &prefix}
 			holds, err := reader.visitShardRows(ctx, &shards[index], visitRow)
 			if err != nil {
@@ -62,6 +65,7 @@ func (s *Source) VisitRows(ctx context.Context, prefix string, progress bulk.Pro
 		return summary, err
 	}
 	progress("exporting", 1)
+	summary.Cursor = formatCursor(s.getMap(), shards)
 	totals, transfers, err := joinShards(shards, prefix)
 	summary.Totals = totals
 	for _, transfer := range transfers {
@@ -79,7 +83,8 @@ func (s *Source) VisitRows(ctx context.Context, prefix string, progress bulk.Pro
 func (r *shardReader) visitShardRows(ctx context.Context, content *shardContent, visit func(key, value []byte) error) (holds []kv.Record, err error) {
 	var cursor rowCursor
 	err = r.readShard(ctx, func(stream func(partVisitor) error) error {
-		*content = shardContent{}
+		// Without a snapshot a retry reads a later state, and the feed must also cover the rows of the first.
+		*content = shardContent{history: content.history}
 		holds = nil
 		return stream(func(part *wqkvv1.ShardPart) error {
 			for _, entry := range part.Entries {

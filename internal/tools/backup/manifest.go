@@ -50,6 +50,8 @@ type Manifest struct {
 	// RequiresFirstSend means that the backup may lack the outcome of an idempotency key that has no first_sent_at.
 	RequiresFirstSend bool            `json:"requires_first_sent_at,omitempty"`
 	Archive           *ArchiveSummary `json:"archive,omitempty"`
+	// Cursor is that of the copied cluster's feed after the backup. It is absent while history is off, and in a salvage.
+	Cursor string `json:"cursor,omitempty"`
 	// Checksum is the SHA-256 of the manifest's compact JSON with an empty Checksum. It identifies the backup.
 	Checksum string `json:"checksum"`
 
@@ -66,8 +68,9 @@ type Manifest struct {
 type ArchiveSummary struct {
 	FileCount int   `json:"files"`
 	FileBytes int64 `json:"bytes"`
-	// LostFiles are the names of files that the catalogs list, and of which a salvage found no good copy.
-	LostFiles []string `json:"lost_files,omitempty"`
+	// These are the names of outcome and history files that the catalogs list, and of which a salvage found no good copy.
+	LostFiles        []string `json:"lost_files,omitempty"`
+	LostHistoryFiles []string `json:"lost_history_files,omitempty"`
 }
 
 func summarizeArchive(files []archiveFile) *ArchiveSummary {

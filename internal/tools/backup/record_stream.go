@@ -48,6 +48,9 @@ func (b *Backup) newRecordStream(cluster bulk.Cluster, number uint16) *recordStr
 
 // addRecord copies record.
 func (s *recordStream) addRecord(ctx context.Context, record kv.Record) error {
+	if record.IsHistory() && s.backup.omitsHistory {
+		return nil
+	}
 	if s.isChained {
 		record = record.DateHold(s.backup.Manifest.StartedAt.UnixMilli())
 	}

@@ -7,6 +7,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/history"
+	"bunting.example/wqkv/internal/core/historyfile"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/tools/bulk"
 )
@@ -14,14 +16,14 @@ import (
 // progressRecordCount records of a scan make one report.
 const progressRecordCount = 1 << 14
 
-// restoreSecrets precedes all other records. A shard that gets a secret later must assume that some are from
-// before it, and then looks up two identities for each write.
+// restoreSecrets precedes all other records, and also starts the history. A shard that gets a secret later must assume
+// that some records are from before it, and then looks up two identities for each write.
 func (b *Backup) restoreSecrets(ctx context.Context, cluster bulk.Cluster) error {
 	var secrets []kv.Record
 	for index := range b.shards {
 		secrets = append(secrets, b.shards[index].secrets...)
 	}
-	return b.restoreRecords(ctx, cluster, secretsStream, secrets)
+	return b.restoreRecords(ctx, cluster, secretsStream, append(secrets, b.listHistoryStarts(cluster.Router.GetMap().CountDataShards())...))
 }
 
 // restoreArchive sends the records of the archive files, which are older than all others. The new shards make their
@@ -54,16 +56,25 @@ func (b *Backup) restoreCatalog(ctx context.Context, cluster bulk.Cluster, index
 	stream := b.newRecordStream(cluster, getArchiveStream(index))
 	var record kv.Record
 	recordCount := 0
-	err := b.shards[index].catalog.ScanRecords(b.archiveFiles.getData, func(archived archive.Record) (err error) {
-		if record, err = kv.BuildArchivedRecord(record.Encoded[:0], archived); err != nil {
-			return err
-		}
+	sendRecord := func() error {
 		recordCount++
 		if recordCount%progressRecordCount == 0 {
 			noteProgress()
 		}
 		return stream.addRecord(ctx, record)
+	}
+	err := b.shards[index].catalogs.Outcomes.ScanRecords(b.archiveFiles.getData, func(archived archive.Record) (err error) {
+		if record, err = kv.BuildArchivedRecord(record.Encoded[:0], archived); err != nil {
+			return err
+		}
+		return sendRecord()
 	})
+	if err == nil && !b.omitsHistory {
+		err = b.scanHistory(ctx, index, func(stored historyfile.Record) error {
+			record = kv.Record(history.BuildChangeRecord(record.Encoded[:0], stored))
+			return sendRecord()
+		})
+	}
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/historyfile"
 	"bunting.example/wqkv/internal/router"
 	"bunting.example/wqkv/internal/router/routertest"
 	"bunting.example/wqkv/internal/testsupport/kvtest"
@@ -32,7 +33,7 @@ func buildArchivedBackup(t *testing.T, idempotencyPrefix string) (*Backup, []arc
 		}
 	}
 	b := &Backup{Manifest: &Manifest{}, id: 1, archiveFiles: archiveDirectory(t.TempDir()), progress: ignoreProgress}
-	b.shards = []verifiedShard{{catalog: *source.GetOutcomes().GetCatalog()}}
+	b.shards = []verifiedShard{{catalogs: historyfile.Catalogs{Outcomes: *source.GetOutcomes().GetCatalog()}}}
 	for name, content := range source.Files {
 		requireNoError(t, os.WriteFile(b.archiveFiles.getPath(name), content, fileMode))
 	}

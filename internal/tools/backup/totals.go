@@ -2,10 +2,13 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/core/feedcursor"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/payment"
+	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/tools/bulk"
 )
 
@@ -25,6 +28,8 @@ type shardContent struct {
 	transit        payment.ShardTransit
 	writtenOff     []*wqkvv1.InDoubtTransfer
 	encodedCatalog []byte
+	// history is nil if the shard's is off.
+	history *wqkvv1.ShardHistory
 }
 
 func (c *shardContent) addPart(part *wqkvv1.ShardPart) error {
@@ -32,6 +37,7 @@ func (c *shardContent) addPart(part *wqkvv1.ShardPart) error {
 		c.balances.AddValue(entry.Value)
 	}
 	c.encodedCatalog = append(c.encodedCatalog, part.ArchiveCatalog...)
+	c.history = cmp.Or(c.history, part.History)
 	c.writtenOff = append(c.writtenOff, part.WrittenOff...)
 	if err := c.transit.AppendPart(payment.ShardTransit{Links: part.Links, Transfers: part.Transfers, Proofs: part.LinkProofs, Suspensions: part.Suspensions}); err != nil {
 		return err
@@ -40,6 +46,18 @@ func (c *shardContent) addPart(part *wqkvv1.ShardPart) error {
 		c.held.AddAmount(record.Amount)
 		return nil
 	})
+}
+
+// formatCursor returns the cursor from which the feed continues shards, or "" unless all have history.
+func formatCursor(clusterMap *placement.Map, shards []shardContent) string {
+	points := make([]feedcursor.Point, len(shards))
+	for index := range shards {
+		if shards[index].history == nil {
+			return ""
+		}
+		points[index] = feedcursor.Point{Position: shards[index].history.Position, Sum: shards[index].history.Sum}
+	}
+	return feedcursor.FormatSnapshot(uint64(clusterMap.ClusterID), points)
 }
 
 func visitRecords(encoded []byte, visit func(kv.Record) error) error {

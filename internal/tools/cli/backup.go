@@ -36,6 +36,8 @@ type backupResult struct {
 	IncompleteShards []int `json:"incomplete_shards,omitempty"`
 	// Archive is absent if the backup has no archive files.
 	Archive *archiveResult `json:"archive,omitempty"`
+	// Cursor is absent while history is off, and after a restore, whose cluster does not accept it.
+	Cursor string `json:"cursor,omitempty"`
 }
 
 type archiveResult struct {
@@ -65,6 +67,16 @@ func warnOfArchive(command *cobra.Command, manifest *backup.Manifest) {
 		command.PrintErrf("warning: the salvage found no good copy of %d archive files. A restored cluster requires first_sent_at, "+
 			"and answers a resend of one of their idempotency keys with an error instead of its first outcome\n", len(manifest.Archive.LostFiles))
 	}
+	if manifest.Archive != nil && len(manifest.Archive.LostHistoryFiles) > 0 {
+		command.PrintErrf("warning: the salvage found no good copy of %d history files. A restored cluster lacks their changes and "+
+			"the earlier ones of their shards, and shows that in retained_since\n", len(manifest.Archive.LostHistoryFiles))
+	}
+}
+
+func printCursor(output io.Writer, cursor string) {
+	if cursor != "" {
+		fmt.Fprintf(output, "cursor:\t%s\n", cursor)
+	}
 }
 
 func convertTransfers(transfers []*wqkvv1.InDoubtTransfer) (converted []doubtedTransfer) {
@@ -77,7 +89,7 @@ func convertTransfers(transfers []*wqkvv1.InDoubtTransfer) (converted []doubtedT
 func printBackupResult(command *cobra.Command, status string, manifest *backup.Manifest, incompleteShards ...int) error {
 	result := backupResult{
 		status, manifest.Checksum, manifest.CountKeys(), manifest.StartedAt, manifest.FinishedAt, cmp.Or(manifest.Consistency, backup.ConsistencyNone), manifest.Totals, manifest.Unmatched,
-		convertTransfers(manifest.InDoubt), convertTransfers(manifest.WrittenOff), incompleteShards, nil,
+		convertTransfers(manifest.InDoubt), convertTransfers(manifest.WrittenOff), incompleteShards, nil, manifest.Cursor,
 	}
 	if manifest.Archive != nil {
 		result.Archive = &archiveResult{manifest.Archive, manifest.Traffic}
@@ -87,6 +99,7 @@ func printBackupResult(command *cobra.Command, status string, manifest *backup.M
 			result.StartedAt.Format(time.RFC3339), result.FinishedAt.Format(time.RFC3339))
 		printTotals(output, result.Consistency, result.Totals)
 		result.Archive.printArchive(output)
+		printCursor(output, result.Cursor)
 		if result.Unmatched != nil {
 			fmt.Fprintf(output, "unmatched links:\t%d\n", result.Unmatched.LinkCount)
 		}
@@ -108,7 +121,7 @@ func newBackupCommand() *cobra.Command {
 		Long: `Copy a running cluster's data to a new or empty directory. It requires the admin role.
 
 The backup is a consistent snapshot, taken while clients keep writing. It has every write acknowledged
-before it started, with the idempotency keys, the holds and the transfers in flight.
+before it started, with the idempotency keys, the history, the holds and the transfers in flight.
 A backup with a lower consistency than requested is kept, and gives the exit code 3.
 With --base, it takes the archive files that an earlier backup has from there. It is complete without that one.
 After an interruption, run the same command again.`,
@@ -185,7 +198,7 @@ Every checksum is verified before anything is written, and a cluster with other 
 The cluster must be from 'wqkv init --for-restore', which makes it refuse clients until the restore ends.
 After an interruption, run the same command again.
 Every key gets a new version, and request IDs from before the restore are refused as expired.
-Idempotency keys and holds carry over, and the transfers in flight are finished.`,
+Idempotency keys, history and holds carry over, and the transfers in flight are finished.`,
 		Example: `  wqkv restore /backups/2027-01-07 --endpoints new1:7400,new2:7400`,
 		Args:    expectArguments("DIRECTORY"),
 	}
@@ -193,7 +206,7 @@ Idempotency keys and holds carry over, and the transfers in flight are finished.
 	flags.addMaxInFlightFlag(command)
 	var options backup.RestoreOptions
 	// It lets a restore lower the retention. It is off because a later resend then applies again; see journal/k53-restore-into-shorter-retention.md.
-	command.Flags().BoolVar(&options.AcceptsShorterRetention, "accept-shorter-retention", false, "restore into a cluster that forgets idempotency keys earlier than the backup's cluster")
+	command.Flags().BoolVar(&options.AcceptsShorterRetention, "accept-shorter-retention", false, "restore into a cluster that forgets idempotency keys or history earlier than the backup's cluster")
 	// It recovers the only copy of a cluster. It is off because the balances are then wrong; see journal/snapshot.md.
 	acceptsUnmatched := command.Flags().Bool("accept-unmatched", false, "restore a backup that has only one half of some transfers, and so does not conserve money")
 	isDryRun := command.Flags().Bool("dry-run", false, "verify the backup without contacting a cluster")
@@ -239,6 +252,7 @@ Idempotency keys and holds carry over, and the transfers in flight are finished.
 			return err
 		}
 		progress.endLine()
+		verified.Manifest.Cursor = ""
 		return printBackupResult(command, status, verified.Manifest)
 	}
 	return command

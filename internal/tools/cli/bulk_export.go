@@ -25,7 +25,8 @@ func newExportCommand() *cobra.Command {
 
 FILE appears only when it is complete, and is readable only by its owner. The rows are a
 consistent snapshot, taken while clients keep writing. The column "held" has what each key has on
-hold or in transit. The rows are first copied to a temporary file, beside FILE or in $TMPDIR.`,
+hold or in transit. The rows are first copied to a temporary file, beside FILE or in $TMPDIR.
+With history on, it prints the cursor from which 'wqkv watch' continues the snapshot: on standard error if there is no FILE.`,
 		Example: `  wqkv export balances.csv --prefix account/
   wqkv export --format jsonl | gzip > all.jsonl.gz
   wqkv export --sum`,
@@ -83,7 +84,10 @@ hold or in transit. The rows are first copied to a temporary file, beside FILE o
 			err = printResult(command, summary, func(output io.Writer) {
 				fmt.Fprintf(output, "rows:\t%d\n", summary.RowCount)
 				printTotals(output, summary.Consistency, summary.Totals)
+				printCursor(output, summary.Cursor)
 			})
+		} else {
+			printCursor(command.ErrOrStderr(), summary.Cursor)
 		}
 		return cmp.Or(err, flags.checkConsistency(command, summary.Consistency))
 	}

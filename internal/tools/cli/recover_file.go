@@ -20,6 +20,7 @@ func newDropFileCommand() *cobra.Command {
 		Long: `While no replica can read an archive file, its shard refuses the keyed writes that may be resends of those in
 the file. 'wqkv status' names such files. This command gives one up, and its writes then count as forgotten:
 their resends are refused as expired. The cluster permanently requires first_sent_at from then on.
+A history file is needed only by statements, the feed and backups. Its drop also deletes the shard's older history.
 
 It refuses while a node has a good copy, or does not answer and is not being drained, removed or replaced.
 Without --confirm it only describes the drop, and exits with code 6.`,
@@ -38,6 +39,12 @@ Without --confirm it only describes the drop, and exits with code 6.`,
 			state := "The file has no good copy. After a drop,"
 			if response.Dropped {
 				state = "The file is dropped. From now on,"
+			}
+			if response.IsHistory {
+				fmt.Fprintf(output, "%s shard %d lacks the %d changes of this history file and of all older ones, which are from before %s.\n",
+					state, response.Shard, response.RecordCount, response.SentBefore.AsTime().Format(time.RFC3339))
+				fmt.Fprintln(output, "Statements show that in retained_since, and the feed refuses their cursors.")
+				return
 			}
 			fmt.Fprintf(output, "%s its %d outcomes of shard %d count as forgotten:\n", state, response.RecordCount, response.Shard)
 			fmt.Fprintf(output, "- That shard refuses, as expired, a write that was first sent before %s and has no other record.\n",
