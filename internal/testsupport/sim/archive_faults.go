@@ -76,6 +76,7 @@ func (c *cluster) drawArchiveOptions() filesync.Options {
 	options.FilterBytes = pick[int64](c.random, 0, 100, 400, 1<<10, 4<<10, 1<<20)
 	options.MergedFileBytes = pick(c.random, 16<<10, 32<<10, 1<<20)
 	options.TierRunCount = 4
+	options.HistoryTailFactor = 2
 	options.CopyBytesPerSecond = pick[int64](c.random, 256<<10, 64<<20)
 	return options
 }
@@ -212,7 +213,9 @@ func (c *cluster) dropLostFiles(shard *shardOracle) {
 		if leader == nil || c.findGoodCopies(file) != 0 {
 			continue
 		}
-		c.spreadMap(c.clusterMap.RequireFirstSend())
+		if file.hasOutcomes() {
+			c.spreadMap(c.clusterMap.RequireFirstSend())
+		}
 		drop := command.DropFileArguments{Name: file.descriptor.Name, UnixMs: leader.readClock().UnixMs}
 		c.sendAttempt(c.newCheckedOperation(shard.buildEmptyKey(), drop.BuildCommand(), func(*command.Result) {}), leader.node, func(*command.Result) {})
 		c.nextDropAt = c.now + 200*millisecond

@@ -46,6 +46,9 @@ func (o *shardOracle) findUnfinishedFile() string {
 	if leader == nil || status.Frozen != nil || status.IsFreezeDue || status.TailBytes >= leader.options.Archive.TailBytes {
 		return fmt.Sprintf("shard %d has no leader, or a tail that is frozen (%t) or due, with %d bytes", o.id, status.Frozen != nil, status.TailBytes)
 	}
+	if obstacle := o.findUnfinishedHistory(leader); obstacle != "" {
+		return obstacle
+	}
 	// Without filters every run is old.
 	readCount := len(slices.Collect(status.Catalog.ListFiles(archive.Range{})))
 	if leader.options.Archive.FilterBytes == 0 && readCount > archive.MaxOldRuns {
@@ -116,8 +119,8 @@ func (c *cluster) runArchivePhase() {
 
 func (c *cluster) findUnexpiredFile() string {
 	for _, shard := range c.shards {
-		if len(shard.listed) > 0 {
-			return fmt.Sprintf("shard %d keeps %d files beyond its retention", shard.id, len(shard.listed))
+		if slices.ContainsFunc(shard.listed, (*archiveFile).hasOutcomes) {
+			return fmt.Sprintf("shard %d keeps files of outcomes beyond its retention", shard.id)
 		}
 	}
 	return ""
@@ -164,8 +167,8 @@ func (c *cluster) startRepeat(repeat *operation) (isDone *bool) {
 	return isDone
 }
 
-// canCheckKeys reports whether nodes together have a good copy of every file of the shard.
+// canCheckKeys reports whether nodes together have a good copy of every outcome file of the shard.
 func (o *shardOracle) canCheckKeys(nodes nodeSet) bool {
 	return o.store.GetVersion() >= protocol.Version5 &&
-		!slices.ContainsFunc(o.listed, func(file *archiveFile) bool { return o.cluster.findGoodCopies(file)&nodes == 0 })
+		!slices.ContainsFunc(o.listed, func(file *archiveFile) bool { return file.hasOutcomes() && o.cluster.findGoodCopies(file)&nodes == 0 })
 }

@@ -16,10 +16,13 @@ import (
 
 	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/historyfile"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
 const archiveDirectory = "/data/archive"
+
+var archiveSteps = []command.Kind{command.Freeze, command.FreezeHistory, command.AddFile, command.DropFile, command.SetHistory}
 
 // archiveFile is a file that some node has saved.
 type archiveFile struct {
@@ -39,6 +42,8 @@ type archiveHistory struct {
 	// listed has the files of the committed catalog.
 	listed []*archiveFile
 }
+
+func (f *archiveFile) hasOutcomes() bool { return f.descriptor.Kind == archive.OutcomeKind }
 
 func (f *archiveFile) hasGoodCopyOn(n *node) bool {
 	return bytes.Equal(n.fs.PeekDurableFile(f.path), f.content)
@@ -120,7 +125,7 @@ func (o *shardOracle) hasKeeperQuorum(file *archiveFile) bool {
 	})
 }
 
-// followArchiveStep follows a committed Freeze, AddFile or DropFile that the store has applied.
+// followArchiveStep follows one of archiveSteps that the store has applied.
 func (o *shardOracle) followArchiveStep(request *command.Command, result *command.Result, entry *logEntry) {
 	c := o.cluster
 	if result.Status != command.StatusOK {
@@ -132,7 +137,10 @@ func (o *shardOracle) followArchiveStep(request *command.Command, result *comman
 	case command.AddFile:
 		o.followAddFile(request.GetAddFile().File, entry)
 	case command.DropFile:
-		o.noteDroppedRecords(o.files[request.GetDropFile().Name])
+		dropped := o.files[request.GetDropFile().Name]
+		if dropped.hasOutcomes() {
+			o.noteDroppedRecords(dropped)
+		}
 	}
 }
 
@@ -149,6 +157,10 @@ func (o *shardOracle) followAddFile(descriptor archive.Descriptor, entry *logEnt
 		failf("shard %d: the AddFile at index %d names file %.8s, which is only on %v under %s",
 			o.id, entry.position.Index, descriptor.Name, c.describeNodes(file.keepers), c.describeConfig(&entry.config.Config))
 	}
+	if !file.hasOutcomes() {
+		o.checkHistoryFile(file)
+		return
+	}
 	if descriptor.Tails.First == descriptor.Tails.Last {
 		return
 	}
@@ -158,7 +170,7 @@ func (o *shardOracle) followAddFile(descriptor archive.Descriptor, entry *logEnt
 	}
 	if slices.ContainsFunc(o.listed, func(input *archiveFile) bool {
 		tails := input.descriptor.Tails
-		return tails.First == descriptor.Tails.First && tails.First < tails.Last && tails.Last < descriptor.Tails.Last
+		return input.hasOutcomes() && tails.First == descriptor.Tails.First && tails.First < tails.Last && tails.Last < descriptor.Tails.Last
 	}) {
 		c.count("archive: merge into a merged run")
 	}
@@ -167,14 +179,14 @@ func (o *shardOracle) followAddFile(descriptor archive.Descriptor, entry *logEnt
 // followCatalog follows any entry that can change the catalog.
 func (o *shardOracle) followCatalog(kind command.Kind) {
 	previousCount := len(o.listed)
-	o.listed = o.listFiles(o.store.GetOutcomes().GetCatalog())
+	o.listed = o.listFiles(historyfile.Catalogs{Outcomes: *o.store.GetOutcomes().GetCatalog(), History: *o.store.GetHistory().GetCatalog()})
 	if kind == command.Advance && len(o.listed) < previousCount {
 		o.cluster.count("archive: file expired")
 	}
 }
 
-func (o *shardOracle) listFiles(catalog *archive.Catalog) (files []*archiveFile) {
-	for descriptor := range catalog.ListFiles(archive.AllHashes) {
+func (o *shardOracle) listFiles(catalogs historyfile.Catalogs) (files []*archiveFile) {
+	for descriptor := range catalogs.IterateFiles {
 		files = append(files, o.files[descriptor.Name])
 	}
 	return files

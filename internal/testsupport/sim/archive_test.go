@@ -31,7 +31,7 @@ func runArchiveSeeds(t *testing.T, faultNames []string, configure func(*scenario
 	runDirectedSeeds(t, 16, func(c *cluster) {
 		s := c.buildArchiveScenario()
 		for _, name := range faultNames {
-			all := slices.Concat(faults, archiveFaults)
+			all := slices.Concat(faults, archiveFaults, []fault{historyChange})
 			s.faults = append(s.faults, all[slices.IndexFunc(all, func(candidate fault) bool { return candidate.name == name })])
 		}
 		if configure != nil {
@@ -42,6 +42,7 @@ func runArchiveSeeds(t *testing.T, faultNames []string, configure func(*scenario
 		c.runFaultPhase()
 		c.runConvergencePhase()
 		c.runArchivePhase()
+		c.runHistoryPhase()
 		c.checkLinearizability()
 	}, expected...)
 }

@@ -76,7 +76,7 @@ func (o *shardOracle) addPins(savepoint command.SnapshotRequest, answer command.
 		if view == nil {
 			continue
 		}
-		files := o.listFiles(view.Outcomes.GetCatalog())
+		files := o.listFiles(view.GetCatalogs())
 		held := pin{savepoint.LeaseID, p, files, index, p.engine.GetStatus().Counters.StateCopiesInstalled}
 		o.pins = append(o.pins, held)
 		for _, deleted := range p.deletions {

@@ -33,6 +33,8 @@ type key struct {
 	shard *shardOracle
 	// states contains every state of the key in the committed log.
 	states []keymodel.State
+	// records are those of its history, oldest first.
+	records []*loggedChange
 	// seenVersion is the version in the latest answer, for compare-and-set.
 	seenVersion uint64
 }
@@ -115,6 +117,7 @@ func (c *cluster) startClients() {
 	}
 	c.startRouterClients()
 	c.startPaymentClients()
+	c.startHistoryClients()
 }
 
 // scheduleOperation is one client that sends to any replica, as no router would. It is open loop, so operations overlap while a shard is slow.
@@ -171,6 +174,7 @@ func (c *cluster) newOperation(target *key, request command.Command) *operation 
 		} else {
 			c.drawIdentity(&created.command, target)
 		}
+		c.drawMetadata(&created.command, target)
 		c.trackIdentity(created)
 		c.writes[created.command.RequestID] = created
 	}

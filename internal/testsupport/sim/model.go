@@ -19,7 +19,7 @@ type outcome struct {
 func extractOutcome(kind command.Kind, result *command.Result) outcome {
 	extracted := outcome{status: result.Status, version: cmp.Or(result.Version, result.SnapshotNumber), balance: result.Balance}
 	isFoundByGet := kind == command.Get && result.Status == command.StatusOK // an empty value must not pass for 0
-	if isFoundByGet || kind != command.Add && kind != command.Snapshot && len(result.Value) > 0 {
+	if isFoundByGet || kind != command.Add && kind != command.Snapshot && kind != command.ListChanges && len(result.Value) > 0 {
 		extracted.balance = parseValue(result.Value)
 	}
 	return extracted

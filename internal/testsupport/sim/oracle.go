@@ -65,6 +65,7 @@ type shardOracle struct {
 	archiveHistory
 	outcomeHistory
 	backupHistory
+	changeHistory
 	// appendedWrites have new entries that their attemptBalance lacks yet.
 	appendedWrites []*operation
 }
@@ -169,7 +170,7 @@ func (o *shardOracle) recordCommit(observed *process, state *shard.Inspection) {
 	for _, entry := range slices.Backward(added) {
 		o.committed, entry.digest = append(o.committed, entry), entry.parent.digest
 		if entry.isCommand() {
-			o.observeSnapshots(entry.position.Index, func() { o.applyCommand(entry) })
+			o.observeSnapshots(entry.position.Index, func() { o.observeHistory(entry, func() { o.applyCommand(entry) }) })
 		} else if entry.config.position == entry.position {
 			o.cluster.count("configurations committed")
 		}
@@ -184,7 +185,7 @@ func (o *shardOracle) applyCommand(entry *logEntry) {
 	o.checkVersion(&request, index)
 	o.store.Apply(index, entry.payload, command.HashKey(request.Key), &result)
 	entry.digest = computeDigest(o.store.OpenView())
-	if request.Kind == command.Freeze || request.Kind == command.AddFile || request.Kind == command.DropFile {
+	if slices.Contains(archiveSteps, request.Kind) {
 		o.followArchiveStep(&request, &result, entry)
 		o.followCatalog(request.Kind)
 		return

@@ -190,14 +190,20 @@ func (o *shardOracle) noteDroppedRecords(dropped *archiveFile) {
 	}
 }
 
-// checkOutcomesRetained checks the encoding of view, which is the state before the entry at index, with its files. It releases view.
-func (o *shardOracle) checkOutcomesRetained(view *kv.View, index uint64) {
-	defer view.Release()
+// reloadView returns the store that a replica gets from the encoding of view.
+func reloadView(view *kv.View) *kv.Store {
 	var encoded bytes.Buffer
 	_, err := view.WriteTo(&encoded)
 	requireNoError("encode a view", err)
 	store, err := kv.ReadStore(&encoded)
 	requireNoError("decode a view", err)
+	return store
+}
+
+// checkOutcomesRetained checks the encoding of view, which is the state before the entry at index, with its files. It releases view.
+func (o *shardOracle) checkOutcomesRetained(view *kv.View, index uint64) {
+	defer view.Release()
+	store := reloadView(view)
 	outcomes := store.GetOutcomes()
 	for _, write := range o.retained {
 		if write.recordedAt == 0 || write.recordIndex >= index || o.mayForget(write, o.cluster.now) {

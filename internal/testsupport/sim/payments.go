@@ -95,6 +95,7 @@ func (c *cluster) startPayment() {
 		},
 	}
 	c.drawIdentity(&transfer, c.keys[indexes[0]])
+	c.drawMetadata(&transfer, c.keys[indexes[0]])
 	started.operation = c.newCheckedOperation(c.keys[indexes[0]], transfer, started.checkTransferAnswer)
 	c.payments, c.paymentsByID[transfer.RequestID] = append(c.payments, started), started
 	c.trackIdentity(started.operation)

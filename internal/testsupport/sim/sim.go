@@ -4,7 +4,8 @@
 // A run injects faults under load, heals only a read quorum or only a write quorum and
 // requires progress, then heals everything and requires convergence. The invariants in
 // oracle.go are checked after every engine iteration, and linearizability at the end.
-// The archive has further ones, in archive_oracle.go, outcome_oracle.go and backups.go.
+// The archive has further ones, in archive_oracle.go, outcome_oracle.go and backups.go,
+// and history in history_oracle.go and history_clients.go.
 package sim
 
 import (
@@ -56,12 +57,16 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 		if seed%plainSeedInterval != 0 {
 			c.configureArchive(&s)
 		}
+		if c.drawPercent(historyPercent) {
+			c.configureHistory(&s)
+		}
 		c.start(s)
 		c.scheduleUpgrade()
 		c.runFaultPhase()
 		c.runQuorumPhase()
 		c.runConvergencePhase()
 		c.runArchivePhase()
+		c.runHistoryPhase()
 		c.checkLinearizability()
 	})
 	return c.finishRun(seed, "", err)

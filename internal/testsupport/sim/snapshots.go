@@ -79,7 +79,8 @@ func (o *shardOracle) recordSavepoint() {
 		saved.transit.Transfers = unsettled.AppendTo(saved.transit.Transfers)
 	}
 	o.savepoints = append(o.savepoints, saved)
-	o.savedFiles = append(o.savedFiles, o.listFiles(view.Outcomes.GetCatalog())...)
+	o.savedFiles = append(o.savedFiles, o.listFiles(view.GetCatalogs())...)
+	o.checkFeedFromSnapshot(view)
 }
 
 func (o *shardOracle) findSavepoint(number uint64) *observedSavepoint {

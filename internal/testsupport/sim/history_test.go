@@ -1,0 +1,33 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// runHistorySeeds is runArchiveSeeds with history.
+func runHistorySeeds(t *testing.T, retention time.Duration, faultNames []string, expected ...string) {
+	t.Helper()
+	runArchiveSeeds(t, faultNames, func(s *scenario) {
+		s.historyRetention = retention
+		s.settings.HistoryRetention = retention
+	}, expected...)
+}
+
+func TestStatementsAndSnapshotsAddUpThroughMerges(t *testing.T) {
+	runHistorySeeds(t, longHistoryRetention, []string{"graceful restart", "crashes after archive steps", "empty disk"},
+		"history: merged file", "history: page", "history: snapshot plus feed", "history: transfer_in", "history: hold_expired")
+}
+
+func TestDamagedHistoryFilesLeaveNoGap(t *testing.T) {
+	runHistorySeeds(t, longHistoryRetention, []string{leaderCopyLoss.name, copyDamage.name, fileLoss.name},
+		"archive: copy damaged", "history: record removed by drop_file", "history: statement ends at retained_since")
+}
+
+func TestHistoryExpiresOnlyAfterItsRetention(t *testing.T) {
+	runHistorySeeds(t, shortRetention, []string{"pause", "crash of one node"}, "history: record removed by advance", "history: all records expired")
+}
+
+func TestHistoryIsTurnedOffAndOnUnderLoad(t *testing.T) {
+	runHistorySeeds(t, longHistoryRetention, []string{historyChange.name, "partition"}, "history: record removed by set_history")
+}
