@@ -30,7 +30,7 @@ func startHistoryFileCluster(t *testing.T, fileCount int, configure ...func(*eng
 	c := &historyFileCluster{cluster: createFileCluster(t, configure...)}
 	c.spreadHistoryRetention(time.Hour)
 	c.waitForRecovery(allNodes...)
-	c.addHistoryFiles(1, fileCount)
+	c.addHistoryFiles(fileCount)
 	c.Advance(settleDelay)
 	return c
 }
@@ -57,17 +57,17 @@ func (c *cluster) listHistoryFiles(id quorum.NodeID) []*archive.Descriptor {
 	return c.openHistorySnapshot(id).GetCatalog().GetFiles()
 }
 
-func (c *historyFileCluster) putNextValue(leader quorum.NodeID) {
+func (c *historyFileCluster) putNextValue() {
 	c.T.Helper()
 	c.valueCount++
-	c.Put(leader, strconv.Itoa(c.valueCount))
+	c.Put(1, strconv.Itoa(c.valueCount))
 }
 
-func (c *historyFileCluster) addHistoryFiles(leader quorum.NodeID, count int) {
+func (c *historyFileCluster) addHistoryFiles(count int) {
 	c.T.Helper()
 	for range count {
-		c.putNextValue(leader)
-		c.waitForEmptyTails(leader)
+		c.putNextValue()
+		c.waitForEmptyTails(1)
 	}
 }
 
@@ -111,7 +111,7 @@ func (c *historyFileCluster) expectStoredValues(leader quorum.NodeID, firstValue
 func TestHistoryAndOutcomesBecomeMergedFilesOnEveryMember(t *testing.T) {
 	c := startHistoryFileCluster(t, 0, mergeFourFiles)
 	for range 20 {
-		c.addHistoryFiles(1, 1)
+		c.addHistoryFiles(1)
 		c.addFiles(1, 1)
 	}
 	c.Advance(4 * settleDelay)
@@ -130,11 +130,13 @@ func TestHistoryAndOutcomesBecomeMergedFilesOnEveryMember(t *testing.T) {
 
 func TestHistoryStaysInTheStateUntilAWriteQuorumHasFlushedIt(t *testing.T) {
 	c := startHistoryFileCluster(t, 1)
-	c.stallFileCopies(3, 4, 5)
-	c.putNextValue(1)
-	c.Advance(10 * time.Second)
+	for _, id := range allNodes {
+		c.nodes[id].isFetchStalled = func(*filesync.Fetch) bool { return true }
+	}
+	c.putNextValue()
+	c.Advance(time.Second)
 	if c.openHistorySnapshot(1).GetFrozenTail() == nil {
-		t.Fatal("the tail was replaced by a file that only two of five nodes can have")
+		t.Fatal("the tail was replaced by a file that only its builder has")
 	}
 	c.crash(1)
 	c.crash(2)
@@ -157,7 +159,7 @@ func TestHistoryMergeNeverOmitsAnUnreadableInput(t *testing.T) {
 	for _, id := range allNodes {
 		c.flipFileBit(id, damaged)
 	}
-	c.addHistoryFiles(1, 5)
+	c.addHistoryFiles(5)
 	c.WaitUntil("the later files are merged without it", func() bool { return len(c.listHistoryFiles(1)) == 5 })
 	c.Advance(3 * time.Second)
 	if !c.openHistorySnapshot(1).GetCatalog().HasFile(damaged) || len(c.getStatus(1).Archive.UnavailableFiles) != 1 {
@@ -180,14 +182,14 @@ func TestDroppedHistoryFileTakesTheOlderOnesWithIt(t *testing.T) {
 func TestTurningHistoryOffEndsItsTaskAndDeletesItsFiles(t *testing.T) {
 	c := startHistoryFileCluster(t, 2)
 	c.stallFileCopies(3, 4, 5)
-	c.putNextValue(1)
+	c.putNextValue()
 	c.Advance(settleDelay)
 	c.spreadHistoryRetention(0)
 	c.WaitUntil("history is off", func() bool { return !c.openHistorySnapshot(1).IsEnabled() })
 	c.resumeFileCopies(3, 4, 5)
 	c.expectStoredValues(1, c.valueCount+1, allNodes...)
 	c.spreadHistoryRetention(time.Hour)
-	c.addHistoryFiles(1, 2)
+	c.addHistoryFiles(2)
 	c.expectStoredValues(1, c.valueCount-1, allNodes...)
 }
 
@@ -197,7 +199,7 @@ func TestBackupPinsSupersededHistoryFiles(t *testing.T) {
 	savepoint := buildSavepoint(1, 1)
 	savepoint.IsBackup = true
 	c.runSnapshotStep(1, savepoint)
-	c.addHistoryFiles(1, 1)
+	c.addHistoryFiles(1)
 	c.Advance(2 * time.Second)
 	for _, id := range allNodes {
 		if len(c.listHistoryFiles(id)) != 1 || !c.hasFiles(id, pinned) {
@@ -213,7 +215,7 @@ func TestHistoryCountsAgainstTheBudgetOfAFollower(t *testing.T) {
 	c.options.Archive.TailBudgetBytes = 1
 	c.start(5)
 	c.waitForRecovery(5)
-	c.addHistoryFiles(1, 2)
+	c.addHistoryFiles(2)
 	c.expectStoredValues(1, 1, allNodes...)
 }
 

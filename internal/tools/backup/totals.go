@@ -57,7 +57,7 @@ func formatCursor(clusterMap *placement.Map, shards []shardContent) string {
 		}
 		points[index] = feedcursor.Point{Position: shards[index].history.Position, Sum: shards[index].history.Sum}
 	}
-	return feedcursor.FormatSnapshot(uint64(clusterMap.ClusterID), points)
+	return feedcursor.FormatSnapshot(clusterMap.ClusterID, points)
 }
 
 func visitRecords(encoded []byte, visit func(kv.Record) error) error {
