@@ -39,7 +39,7 @@ func init() {
 		},
 		{
 			name: "files_are_not_pinned", file: "historyfile/catalogs.go", testPackage: engine, testName: "TestBackupPinsSupersededHistoryFiles",
-			original: "return c.History.HasFile(file)", replacement: "return false",
+			original: "range c.History.files {", replacement: "range c.History.files[:0] {",
 		},
 		{
 			name: "tail_is_outside_the_budget", file: "filesync/series.go", testPackage: engine, testName: "TestHistoryCountsAgainstTheBudgetOfAFollower",

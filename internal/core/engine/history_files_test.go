@@ -258,3 +258,20 @@ func TestShardWhoseHistoryCannotBecomeFilesRefusesWritesAndCredits(t *testing.T)
 	c.waitForSettlement(1)
 	c.expectBalances(3, "70", "130")
 }
+
+// The restarted replica first sees a catalog without the pinned files, so it knows them only by name.
+func TestPinThatARestartReplaysKeepsItsFiles(t *testing.T) {
+	c := startHistoryFileCluster(t, 3, mergeFourFiles)
+	pinned := c.listHistoryFiles(1)
+	savepoint := buildSavepoint(1, 1)
+	savepoint.IsBackup = true
+	c.runSnapshotStep(1, savepoint)
+	c.addHistoryFiles(1)
+	c.Advance(2 * time.Second)
+	c.start(3)
+	c.waitForRecovery(3)
+	c.Advance(3 * time.Second)
+	if len(c.listHistoryFiles(3)) != 1 || !c.hasFiles(3, pinned) {
+		t.Fatalf("the restarted node has %d files, expected the merged one and the %d that are pinned", c.countStoredFiles(3), len(pinned))
+	}
+}

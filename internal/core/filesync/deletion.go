@@ -35,15 +35,24 @@ func (s *Shard) updateFlushedCommit() {
 	}
 }
 
+// isPinned compares names, because a file that was superseded before the process started has no descriptor.
 func (s *Shard) isPinned(candidate *file) bool {
-	hasFile := func(pinned historyfile.Catalogs) bool { return pinned.HasFile(candidate.descriptor) }
-	return candidate.descriptor != nil && slices.ContainsFunc(s.state.PinnedCatalogs, hasFile)
+	if s.pinnedNames == nil && len(s.state.PinnedCatalogs) > 0 {
+		s.pinnedNames = map[archive.Name]bool{}
+		for index := range s.state.PinnedCatalogs {
+			for pinned := range s.state.PinnedCatalogs[index].IterateFiles {
+				s.pinnedNames[pinned.Name] = true
+			}
+		}
+	}
+	return s.pinnedNames[candidate.name]
 }
 
 func (s *Shard) observePins(catalogs []historyfile.Catalogs) {
 	if slices.EqualFunc(catalogs, s.state.PinnedCatalogs, func(left, right historyfile.Catalogs) bool { return left.IsSame(&right) }) {
 		return
 	}
+	s.pinnedNames = nil
 	for pinned := range s.inventory.iterate(pinnedQueue) {
 		pinned.isPinned = false
 		s.inventory.requeue(pinned)

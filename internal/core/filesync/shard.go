@@ -43,6 +43,8 @@ type Shard struct {
 
 	inventory     inventory
 	flushedCommit flushedCommit
+	// pinnedNames has the files of state.PinnedCatalogs. It is nil until a deletion needs it.
+	pinnedNames map[archive.Name]bool
 	member
 	copier
 	// coordinator is nil unless this replica leads, and has had anything to coordinate in this term.

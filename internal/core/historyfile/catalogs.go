@@ -25,14 +25,6 @@ func (c *Catalogs) IterateFiles(yield func(*archive.Descriptor) bool) {
 	}
 }
 
-// HasFile reports whether c lists file.
-func (c *Catalogs) HasFile(file *archive.Descriptor) bool {
-	if file.Kind == archive.HistoryKind {
-		return c.History.HasFile(file)
-	}
-	return c.Outcomes.HasFile(file)
-}
-
 // IsSame is Catalog.IsSame for both catalogs.
 func (c *Catalogs) IsSame(other *Catalogs) bool {
 	return c.Outcomes.IsSame(&other.Outcomes) && c.History.IsSame(&other.History)

@@ -46,10 +46,11 @@ func (c *cluster) setHistoryRetention(retention time.Duration) {
 	}
 }
 
-// drawMetadata gives most writes of a cluster with history their own.
+// drawMetadata gives most writes of a cluster with history their own, and the text of their idempotency key.
 func (c *cluster) drawMetadata(write *command.Command, target *key) {
 	if c.historyRetention != 0 && target.resolvesWrites() && c.drawPercent(70) {
 		write.Metadata = fmt.Append(nil, "m", c.takeTimestamp())
+		write.AnnotateIdentity()
 	}
 }
 
