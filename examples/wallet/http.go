@@ -23,6 +23,8 @@ func (w *wallet) buildHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("PUT /accounts/{name}", handleJSON(w.createAccount))
 	mux.Handle("GET /accounts/{name}", handleJSON(w.readAccount))
+	mux.Handle("GET /accounts/{name}/statement", handleJSON(w.readStatement))
+	mux.Handle("GET /accounts/{name}/payments/{id}", handleJSON(w.readPayment))
 	mux.Handle("PUT /accounts/{name}/payments/{id}", handleJSON(w.submitPayment))
 	mux.Handle("PUT /accounts/{name}/payments/{id}/capture", handleJSON(w.capturePayment))
 	mux.Handle("PUT /accounts/{name}/payments/{id}/void", handleJSON(w.voidPayment))

@@ -14,6 +14,8 @@ import (
 
 const (
 	accountPrefix = "wallet/account/"
+	// paymentPrefix keeps the ID of a payment from colliding with that of a signup.
+	paymentPrefix = "payment/"
 	holdTimeout   = 7 * 24 * time.Hour
 )
 
@@ -43,6 +45,8 @@ type paymentOrder struct {
 	Amount int64  `json:"amount"`
 	// IsHold reserves the amount until a capture or a void.
 	IsHold bool `json:"hold"`
+	// Note appears in the statements of both accounts.
+	Note string `json:"note"`
 }
 
 // captureOrder needs exactly one of its fields, which the client checks.
@@ -89,13 +93,12 @@ func (w *wallet) readAccount(request *http.Request, _ struct{}) (account, error)
 	return account{balance}, err
 }
 
-// getIdempotencyKey has a prefix, so that no payment's ID collides with that of a signup.
-func getIdempotencyKey(request *http.Request) string { return "payment/" + request.PathValue("id") }
+func getIdempotencyKey(request *http.Request) string { return paymentPrefix + request.PathValue("id") }
 
 func (w *wallet) submitPayment(request *http.Request, order paymentOrder) (outcome, error) {
 	transfer := client.TransferRequest{
 		From: getAccountKey(request), To: accountPrefix + order.To, Amount: order.Amount,
-		IdempotencyKey: getIdempotencyKey(request), FirstSentAt: order.CreatedAt,
+		IdempotencyKey: getIdempotencyKey(request), FirstSentAt: order.CreatedAt, Metadata: order.Note,
 	}
 	if order.IsHold {
 		transfer.HoldTimeout = holdTimeout

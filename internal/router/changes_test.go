@@ -41,10 +41,10 @@ func TestListChangesFindsTheOnlyGoodCopy(t *testing.T) {
 	for _, intact := range f.replicas {
 		setScripts(f.replicas, refuseUnreadable)
 		intact.SetScript(serveChanges)
-		routertest.WaitUntil(t, "the intact replica answers", func() bool { // it may count as unresponsive on a busy machine
-			page, err := f.router.ListChanges(t.Context(), ListChangesRequest{Key: testKey, Limit: 1})
-			return err == nil && len(page.Changes) == 1
-		})
+		page, err := f.router.ListChanges(t.Context(), ListChangesRequest{Key: testKey, Limit: 1})
+		if err != nil || len(page.Changes) != 1 {
+			t.Fatalf("the page is %+v with the error %v, expected the change of node %d", page, err, intact.ID)
+		}
 	}
 	setScripts(f.replicas, refuseUnreadable)
 	expectListError(t, f, ListChangesRequest{Key: testKey}, command.StatusUnavailable, command.RefusalArchiveUnreadable)

@@ -1,5 +1,7 @@
 package mutation
 
+import "cmp"
+
 func init() {
 	for _, added := range []mutant{
 		{
@@ -30,8 +32,34 @@ func init() {
 			original: "isForgettable && (!found", replacement: "isForgettable && (false",
 			testName: "TestLookupTellsNotFoundFromExpired",
 		},
+		{
+			name: "statement_skips_read_barrier", file: "core/shard/request.go",
+			original:    "case command.PeekKind(body).IsRead():",
+			replacement: "case command.PeekKind(body) == command.ListChanges:\ns.answerRead(admitted, body)\ncase command.PeekKind(body).IsRead():",
+			testName:    "TestListChangesAtAnIsolatedReplicaIsRefused",
+		},
+		{
+			name: "statement_ignores_unapplied_entry", file: "core/shard/list_changes.go",
+			original: "return s.findLastWrite(keyHash)", replacement: "return 0",
+			testName: "TestListChangesWaitsForTheKeysUnappliedEntry",
+		},
+		{
+			name: "statement_cursor_crosses_rollback", file: "core/statement/statement.go",
+			original: " && record.GetChecksum() == r.cursor.AnchorChecksum", replacement: "",
+			testPackage: "core/statement", testName: "TestCursorDoesNotCrossARollback",
+		},
+		{
+			name: "statement_cursor_outlives_its_range", file: "core/statement/statement.go",
+			original: "if hasLostRange || ", replacement: "if hasLostRange && false || ",
+			testPackage: "core/statement", testName: "TestCursorExpiresWithItsRecords",
+		},
+		{
+			name: "statement_asks_one_replica", file: "router/core/read.go",
+			original: "!slices.Contains(op.unreadableAt, member) && !member.isDown()", replacement: "false",
+			testPackage: "router", testName: "TestListChangesFindsTheOnlyGoodCopy",
+		},
 	} {
-		added.testPackage = "core/engine"
+		added.testPackage = cmp.Or(added.testPackage, "core/engine")
 		mutants = append(mutants, added)
 	}
 }

@@ -56,7 +56,7 @@ const (
 // RefusalStaleCheck answers an entry whose Check omits a file. The leader checks the write again.
 const RefusalStaleCheck Refusal = 78
 
-// These two accompany StatusExpired, in a read of history.
+// These two refuse a read of history. With StatusExpired they are final.
 const (
 	// RefusalHistoryOff means that the setting history_retention is off.
 	RefusalHistoryOff Refusal = 102

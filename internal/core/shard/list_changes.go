@@ -86,6 +86,10 @@ func (s *Shard) startPageJob(read passedRead) {
 	id := s.GetShard()
 	request := decodeRead(read.body)
 	source := statement.Source{Snapshot: s.machine.getStore().GetHistory().OpenSnapshot(), Indexes: &s.env.HistoryIndexes}
+	if !source.Snapshot.IsEnabled() && s.env.History.RetentionMs != 0 {
+		s.fail(read.request, command.StatusUnavailable, command.RefusalHistoryOff, "history_retention is set, and the shard's leader has yet to log that")
+		return
+	}
 	var outcome statement.Outcome
 	s.env.pages.jobCount++
 	s.env.Host.StartArchiveJob(&filesync.Job{

@@ -116,9 +116,9 @@ func (s *testShard) readPage(key string, request command.ListChangesArguments) c
 	return page
 }
 
-func (s *testShard) expectRefusal(key string, request command.ListChangesArguments, expected command.Refusal) {
+func (s *testShard) expectRefusal(request command.ListChangesArguments, expected command.Refusal) {
 	s.t.Helper()
-	if result := s.read(key, request).Result; result.Status != command.StatusExpired || result.Refusal != expected {
+	if result := s.read("k", request).Result; result.Status != command.StatusExpired || result.Refusal != expected {
 		s.t.Fatalf("the result is %+v, expected the refusal %v", result, expected)
 	}
 }
@@ -244,17 +244,17 @@ func TestCursorExpiresWithItsRecords(t *testing.T) {
 
 	s.state.ApplyDropFile(files[0].Name)
 	// The first page of bounded has promised every change from its start on.
-	s.expectRefusal("k", bounded, command.RefusalCursorExpired)
+	s.expectRefusal(bounded, command.RefusalCursorExpired)
 	if page := s.readPage("k", open); page.RetainedSinceMs <= s.changes["k"][0].TimeMs {
 		t.Fatalf("retained_since is %d, which covers a dropped change", page.RetainedSinceMs)
 	}
 	s.state.ApplyDropFile(files[3].Name)
-	s.expectRefusal("k", open, command.RefusalCursorExpired)
+	s.expectRefusal(open, command.RefusalCursorExpired)
 
 	s.state.ApplySetting(command.SetHistoryArguments{MapVersion: 2, UnixMs: s.timeMs})
-	s.expectRefusal("k", buildRequest(2), command.RefusalHistoryOff)
+	s.expectRefusal(buildRequest(2), command.RefusalHistoryOff)
 	s.state.ApplySetting(command.SetHistoryArguments{RetentionMs: 3_600_000, MapVersion: 3, UnixMs: s.timeMs})
-	s.expectRefusal("k", open, command.RefusalCursorExpired)
+	s.expectRefusal(open, command.RefusalCursorExpired)
 }
 
 func TestCursorDoesNotCrossARollback(t *testing.T) {
@@ -269,13 +269,13 @@ func TestCursorDoesNotCrossARollback(t *testing.T) {
 		}
 		request := buildRequest(1)
 		request.Cursor = lost.readPage("k", request).Next
-		rolledBack.expectRefusal("k", request, command.RefusalCursorExpired)
+		rolledBack.expectRefusal(request, command.RefusalCursorExpired)
 		for range 4 {
 			rolledBack.addChange("k", []byte("new"))
 		}
 		if isInFile {
 			rolledBack.archiveTail()
 		}
-		rolledBack.expectRefusal("k", request, command.RefusalCursorExpired)
+		rolledBack.expectRefusal(request, command.RefusalCursorExpired)
 	}
 }

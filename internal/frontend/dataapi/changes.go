@@ -48,6 +48,9 @@ func parseTimeBound(name string, bound *timestamppb.Timestamp) (time.Time, *conn
 	if err := bound.CheckValid(); err != nil {
 		return time.Time{}, newInvalidError("%s: %v", name, err)
 	}
+	if bound.AsTime().IsZero() { // the earliest timestamp must not pass for an absent one
+		return time.Time{}.Add(time.Nanosecond), nil
+	}
 	return bound.AsTime(), nil
 }
 

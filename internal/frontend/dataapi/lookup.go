@@ -1,11 +1,16 @@
 package dataapi
 
 import (
+	"errors"
+
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/command"
 )
 
 func buildLookupCommand(request *wqkvv1.LookupRequest) (command.Command, error) {
+	if request.RequestId == "" && request.IdempotencyKey == "" {
+		return command.Command{}, errors.New("request_id and idempotency_key are both empty; expected the identity of the write")
+	}
 	named, err := buildWrite(command.Resolve, request.Key, request)
 	return named.BuildLookup(), err
 }

@@ -87,7 +87,8 @@ func (op *operation) selectFirstReplica(now time.Duration, acceptDegraded bool) 
 		return nil
 	}
 	op.redirectTarget = nil
-	if conn != nil && preferred != op.refusedBy && (acceptDegraded || op.waitsForTurn && conn.getHealth() != unresponsive || conn.getHealth() == healthy) {
+	hasNoSubstitute := op.waitsForTurn || len(op.unreadableAt) > 0
+	if conn != nil && preferred != op.refusedBy && (acceptDegraded || hasNoSubstitute && conn.getHealth() != unresponsive || conn.getHealth() == healthy) {
 		return conn
 	}
 	return op.selectReadReplica(now, false)
@@ -141,7 +142,7 @@ func (op *operation) noteUnreadableFile(source *Session) {
 		op.unreadableAt = append(op.unreadableAt, source)
 	}
 	for _, member := range op.route.candidates[:op.route.memberCount] {
-		if !slices.Contains(op.unreadableAt, member) && !member.hasFailed() {
+		if !slices.Contains(op.unreadableAt, member) && !member.isDown() {
 			op.redirectTarget = member
 			return
 		}

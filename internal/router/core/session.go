@@ -108,6 +108,15 @@ func (s *Session) isHealthy() bool {
 	return conn != nil && conn.getHealth() == healthy
 }
 
+// isDown is false for a node that is only slow, or has not been dialed.
+func (s *Session) isDown() bool {
+	conn := s.conn.Load()
+	if conn == nil {
+		return s.dialError.Load() != nil
+	}
+	return conn.getHealth() == unresponsive
+}
+
 // hasFailed differs from !isHealthy for a node that has not been dialed.
 func (s *Session) hasFailed() bool {
 	return !s.isHealthy() && (s.conn.Load() != nil || s.dialError.Load() != nil)
