@@ -4,7 +4,6 @@ package sim
 // committed before its call, have each earlier one in turn, and end only where the shard retains no more.
 
 import (
-	"bytes"
 	"fmt"
 	"math"
 	"slices"
@@ -57,6 +56,7 @@ func (c *cluster) drawMetadata(write *command.Command, target *key) {
 func (c *cluster) startHistoryClients() {
 	if c.historyRetention != 0 {
 		c.scheduleStatement()
+		c.startConsumers()
 	}
 }
 
@@ -94,7 +94,6 @@ func (c *cluster) newListing(target *key, limit int) *listing {
 }
 
 func (c *cluster) readStatement(current *listing) {
-	sent := c.newCheckedOperation(current.key, current.request.BuildCommand(current.key.name), func(*command.Result) {})
 	wasOff := !current.key.shard.store.GetHistory().IsEnabled()
 	startPosition := current.key.shard.store.GetHistory().GetStart().Position
 	onResult := func(result *command.Result) {
@@ -114,7 +113,13 @@ func (c *cluster) readStatement(current *listing) {
 			c.schedule(c.drawDuration(pick(c.random, millisecond, 20*millisecond)), func() { c.readStatement(current) })
 		}
 	}
-	if len(c.routers) == 0 || !current.isRequired && c.drawPercent(50) {
+	c.sendHistoryRead(current.key, current.request.BuildCommand(current.key.name), current.isRequired, onResult)
+}
+
+// sendHistoryRead sends request to any replica, or through a router. With needsRouter, onResult is certain to be called.
+func (c *cluster) sendHistoryRead(target *key, request command.Command, needsRouter bool, onResult func(*command.Result)) {
+	sent := c.newCheckedOperation(target, request, func(*command.Result) {})
+	if len(c.routers) == 0 || !needsRouter && c.drawPercent(50) {
 		c.sendAttempt(sent, pick(c.random, c.nodes...), onResult)
 		return
 	}
@@ -123,7 +128,7 @@ func (c *cluster) readStatement(current *listing) {
 		c.routedWrites[string(sent.body)] = sent
 	}
 	r := pick(c.random, c.routers...)
-	r.core.Submit(current.key.shard.id, &sent.command, core.Options{Timeout: time.Second, CanRelay: true}, r.readClock(), onResult)
+	r.core.Submit(target.shard.id, &sent.command, core.Options{Timeout: time.Second, CanRelay: true}, r.readClock(), onResult)
 }
 
 // hasLostRecords reports whether the shard has removed any record that its first page may have covered.
@@ -137,9 +142,7 @@ func (c *cluster) checkPage(current *listing, encoded []byte) {
 	requireNoError("decode a page", err)
 	records := current.key.records
 	for _, change := range page.Changes {
-		isListed := func(record *loggedChange) bool {
-			return bytes.Equal(new(record.BuildChange()).AppendTo(nil), change.AppendTo(nil))
-		}
+		isListed := func(record *loggedChange) bool { return record.isListedAs(&change) }
 		if !current.isStarted {
 			current.isStarted = true
 			current.nextIndex = max(current.nextIndex, slices.IndexFunc(records, isListed))
@@ -162,7 +165,7 @@ func (c *cluster) checkPage(current *listing, encoded []byte) {
 	c.count("history: statement ends at retained_since")
 }
 
-// runHistoryPhase follows the convergence. It requires every statement, and the end of a short retention.
+// runHistoryPhase follows the convergence. It requires every statement, the whole feed, and the end of a short retention.
 func (c *cluster) runHistoryPhase() {
 	var listings []*listing
 	for _, target := range c.keys {
@@ -179,6 +182,7 @@ func (c *cluster) runHistoryPhase() {
 		}
 		return ""
 	})
+	c.drainConsumers()
 	for _, shard := range c.shards[1:] {
 		view := shard.store.OpenView()
 		shard.checkFeedFromSnapshot(view)

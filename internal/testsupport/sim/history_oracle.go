@@ -37,6 +37,8 @@ type changeHistory struct {
 	// savedRows and savedCursor are those of the last checkFeedFromSnapshot.
 	savedRows   map[string]keymodel.State
 	savedCursor historyfile.Point
+	// consumer is nil in a run without history.
+	consumer *consumer
 }
 
 // listRecordsAfter returns the records whose position is above position.

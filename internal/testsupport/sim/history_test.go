@@ -16,7 +16,8 @@ func runHistorySeeds(t *testing.T, retention time.Duration, faultNames []string,
 
 func TestStatementsAndSnapshotsAddUpThroughMerges(t *testing.T) {
 	runHistorySeeds(t, longHistoryRetention, []string{"graceful restart", "crashes after archive steps", "empty disk"},
-		"history: merged file", "history: page", "history: snapshot plus feed", "history: transfer_in", "history: hold_expired")
+		"history: merged file", "history: page", "history: snapshot plus feed", "history: transfer_in", "history: hold_expired",
+		"history: feed page of a file", "history: feed rebuilt all keys")
 }
 
 func TestDamagedHistoryFilesLeaveNoGap(t *testing.T) {
@@ -29,5 +30,6 @@ func TestHistoryExpiresOnlyAfterItsRetention(t *testing.T) {
 }
 
 func TestHistoryIsTurnedOffAndOnUnderLoad(t *testing.T) {
-	runHistorySeeds(t, longHistoryRetention, []string{historyChange.name, "partition"}, "history: record removed by set_history")
+	runHistorySeeds(t, longHistoryRetention, []string{historyChange.name, "partition"}, "history: record removed by set_history",
+		"history: feed refused an expired cursor")
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 
 	"bunting.example/wqkv/internal/core/command"
@@ -16,10 +17,12 @@ type outcome struct {
 	balance int64
 }
 
+var kindsWithoutBalanceValue = []command.Kind{command.Add, command.Snapshot, command.ListChanges, command.ReadFeed}
+
 func extractOutcome(kind command.Kind, result *command.Result) outcome {
 	extracted := outcome{status: result.Status, version: cmp.Or(result.Version, result.SnapshotNumber), balance: result.Balance}
 	isFoundByGet := kind == command.Get && result.Status == command.StatusOK // an empty value must not pass for 0
-	if isFoundByGet || kind != command.Add && kind != command.Snapshot && kind != command.ListChanges && len(result.Value) > 0 {
+	if isFoundByGet || !slices.Contains(kindsWithoutBalanceValue, kind) && len(result.Value) > 0 {
 		extracted.balance = parseValue(result.Value)
 	}
 	return extracted

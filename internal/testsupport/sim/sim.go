@@ -5,7 +5,7 @@
 // requires progress, then heals everything and requires convergence. The invariants in
 // oracle.go are checked after every engine iteration, and linearizability at the end.
 // The archive has further ones, in archive_oracle.go, outcome_oracle.go and backups.go,
-// and history in history_oracle.go and history_clients.go.
+// and history in history_oracle.go, history_clients.go and feed_clients.go.
 package sim
 
 import (
