@@ -50,6 +50,7 @@ No wrong answer and no lost file.
 | The same, in 1 of each | The keeper was already deleting an orphan that another builder then added under the same name | The oracle was wrong. Files are named by content, so one can return |
 | An `AddFile` without a quorum, 2 of 2,000 | A crash interrupted a save after its rename, and the next process listed the file | The oracle was wrong |
 | The same, 1 of 20,000 | An injected disk error failed a deletion. The node verified the copy that remained, and reported it for the next task | The oracle was wrong: it counted the attempt as a deletion |
+| A lone write quorum completed no write with `first_sent_at`, 1 of 20,000 | Its shard was at protocol version 5 and its map still at 4 | The requirement was wrong. It now needs the new map |
 | Files left on a node, or missing from a member, in 1 seed of 25 | Forced tables omit intended members, which keep their files, and add others, which count as substitutes | As designed |
 | A slow state copy never ended | The entries of tiny files exceeded that scenario's backlog of 5 KiB | It keeps the production limits |
 

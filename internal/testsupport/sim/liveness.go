@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -43,7 +44,9 @@ func (c *cluster) runQuorumPhase() {
 	defer isolate(-1)
 	// A key with an unsettled write needs a write quorum, so the check uses a new one.
 	target := c.addKey(shard)
-	isKeyed := kind == quorum.Write && c.hasTinyArchive && shard.canCheckKeys(core)
+	// A node whose map predates the upgrade refuses first_sent_at, and cannot get the next map from an isolated one.
+	hasOldMap := func(n *node) bool { return core.has(n) && !n.process.clusterMap.Supports(protocol.Version5) }
+	isKeyed := kind == quorum.Write && c.hasTinyArchive && shard.canCheckKeys(core) && !slices.ContainsFunc(c.nodes, hasOldMap)
 	var isDone *bool
 	if isKeyed {
 		isDone = c.startKeyedLivenessCheck(target, core)
