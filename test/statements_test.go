@@ -136,3 +136,28 @@ func TestStatementsAddUpThroughKillsAndReplacement(t *testing.T) {
 	isDone.Store(true)
 	requireNoError(t, errors.Join(group.Wait(), faultErr))
 }
+
+func TestStatementNeedsOneGoodCopyOfEachFile(t *testing.T) {
+	c := startCluster(t, 5, 5, tinyArchiveArguments...)
+	store := c.openClient()
+	account := c.openRecordedAccounts(store, 1)[0]
+	const addCount = 200
+	for range addCount {
+		request := client.AddRequest{Key: account, Delta: 1, RequestID: store.NewRequestID(), Metadata: "a note that fills the tail"}
+		c.waitUntil(func(ctx context.Context) error {
+			_, err := store.Add(ctx, request)
+			return err
+		})
+	}
+	if len(c.waitForEqualArchives(c.Nodes...)) == 0 {
+		t.Fatal("the history has no file")
+	}
+	leader := c.findNode(c.getShard(1).Leader)
+	for _, node := range append(c.ListOtherNodes(leader)[:3], leader) {
+		requireNoError(t, harness.CorruptFiles(getArchiveDirectory(node), "*"))
+	}
+	changes, err := readStatement(t.Context(), store, client.ListChangesRequest{Key: account, Limit: 1000})
+	if err != nil || len(changes) != 1+addCount {
+		t.Fatalf("the statement has %d changes and the error %v, expected %d", len(changes), err, 1+addCount)
+	}
+}

@@ -44,6 +44,16 @@ func init() {
 			testName: "TestListChangesWaitsForTheKeysUnappliedEntry",
 		},
 		{
+			name: "statement_skips_unread_file", file: "core/statement/statement.go",
+			original: "r.visitRecord); err != nil {\n\t\t\treturn buildUnreadOutcome(file, err)", replacement: "r.visitRecord); err != nil {\ncontinue",
+			testName: "TestReplicaWithoutAHistoryFileRefusesAndRepairsIt",
+		},
+		{
+			name: "statement_takes_merged_file_for_lost", file: "core/shard/list_changes.go",
+			original: " || !s.machine.getStore().GetHistory().GetCatalog().HasFile(outcome.UnreadFile)", replacement: "",
+			testName: "TestListChangesStartsAgainAfterAMerge",
+		},
+		{
 			name: "statement_cursor_crosses_rollback", file: "core/statement/statement.go",
 			original: " && record.GetChecksum() == r.cursor.AnchorChecksum", replacement: "",
 			testPackage: "core/statement", testName: "TestCursorDoesNotCrossARollback",

@@ -133,6 +133,42 @@ func TestChangeCursorSurvivesFailoverRestartAndArchiving(t *testing.T) {
 	}
 }
 
+func TestReplicaWithoutAHistoryFileRefusesAndRepairsIt(t *testing.T) {
+	t.Parallel()
+	c := startStatementCluster(t, freezeEachRecord)
+	c.incrementSource(1, 1)
+	c.WaitUntil("the record is in a file", func() bool { return c.countStoredFiles(3) == 1 })
+	c.Advance(10 * settleDelay)
+	c.stallRepairs(3)
+	c.removeFiles(3)
+	c.expectRefusal(c.submitListChanges(3, c.from, command.ChangeCursor{}), command.StatusUnavailable, command.RefusalArchiveUnreadable)
+	c.expectPage(c.submitListChanges(4, c.from, command.ChangeCursor{}), 101)
+	c.nodes[3].isFetchStalled = nil
+	c.WaitUntil("the file is fetched", func() bool { return c.countStoredFiles(3) == 1 })
+	c.expectPage(c.submitListChanges(3, c.from, command.ChangeCursor{}), 101)
+}
+
+func TestListChangesStartsAgainAfterAMerge(t *testing.T) {
+	t.Parallel()
+	c := startStatementCluster(t, freezeEachRecord, mergeFourFiles)
+	addFile := func() {
+		c.incrementSource(1, 1)
+		c.Advance(10 * settleDelay)
+	}
+	addFile()
+	c.stallReads(3)
+	read := c.submitListChanges(3, c.from, command.ChangeCursor{})
+	c.WaitUntil("the read has a job", func() bool { return len(c.nodes[3].jobs) > 0 })
+	c.stallOnlyStartedJobs()
+	deletedCount := c.nodes[3].deletedCount
+	for range 4 {
+		addFile()
+	}
+	c.WaitUntil("the inputs are deleted", func() bool { return c.nodes[3].deletedCount >= deletedCount+4 })
+	c.resumeReads()
+	c.expectPage(read, 105, 104)
+}
+
 func TestStalledPagesAreBoundedAndDelayNothingElse(t *testing.T) {
 	t.Parallel()
 	c := startStatementCluster(t)
