@@ -1,0 +1,60 @@
+# The change feed
+
+**Problem.** A notification service, a warehouse and a reconciliation each need every committed change, in order per key and with no gap,
+through failovers, moves and restarts. A consumer must never delay a write, and its memory on the server must be bounded. The targets are a change
+within 250 ms at p99, a catch-up of a million changes/s, and a cheap idle feed over 2,400 shards.
+
+All numbers here are from five or seven nodes, the load and the consumer on five cores of a busy machine (load average 90 to 335 on 32 cores).
+They show where the time goes, and are no benchmark results. The options without a number were rejected by reasoning, and not built.
+
+## The consumer pulls
+
+| Option | Verdict |
+|---|---|
+| The replica pushes to subscribers | It needs a buffer, flow control and a handover for each subscriber and shard, and apply would have to know them |
+| A read that waits at the shard for the next record | The lowest delay. But the router takes a waiting read for a stall: it holds a permit, is hedged, and starts a search. A leader that is cut off would hold it until its timeout |
+| Poll every shard | 24,000 read barriers/s for an idle consumer of 2,400 shards |
+| **Poll each node for the applied indexes of the shards that it leads, and read the shards whose index has changed** | One request per node and poll. Chosen |
+
+A page is an ordinary read, so hedging, redirects, roles and the search for a good copy of a file needed no new code, and a replica keeps nothing for a consumer.
+The indexes are only hints. A shard that no node has reported for 150 ms is read at every poll, which hedges around its leader, and each shard is read periodically in any case.
+
+| Case | Result |
+|---|---|
+| 128 shards, 5,000 writes/s | The delay from a change's `time` is 32 ms at p50, 64 ms at p99 and 109 ms at most |
+| The same, with one of seven nodes paused for 4 s | 31, 75 and 145 ms |
+| 2,400 shards, idle | A node's CPU rises from 7.6% to 8.9% of a core, and the consumer takes 3% |
+
+**Wrong guess: a window of 64 pages of 32 KiB.** With 2,400 busy shards and round trips of 20 ms or more, it allowed about 3,000 reads/s. The delay was 1.0 s at p50 and 3.9 s at p99.
+Each shard's limit now follows its last page, from 2 KiB, so the same 2 MiB hold 1,024 reads. Two runs then had 75 and 73 ms at p50, and 214 and 164 ms at p99, at a lower load of the machine.
+A page is also strictly within its limit now. Otherwise 1,024 pages could each end with a value of 64 KiB.
+
+## The cursor
+
+It has a position and a running sum of record checksums for each shard. A position alone fails after a rollback, which gives the same positions to other records;
+the sum differs from the first such record on. Turning history off or on, and a restore, skip a position. The read barrier makes "ahead of this shard" a final answer, which a lagging replica could not give.
+
+The cursor also names its prefix and its range of hashes. A consumer that passed partition 0's cursor to partition 1 would otherwise skip changes silently.
+Partitions are ranges of the key hash, and not its remainder, so that a partition reads only its own shards, and doubling the count splits each cursor.
+A cursor of 2,400 shards has 29,000 characters, which is why it is sent once a second and not with each response.
+
+## The snapshot
+
+| Option | Verdict |
+|---|---|
+| A savepoint, as `export` takes | It pins memory on every shard for as long as the slowest consumer reads, and ends with its replica |
+| Take a cursor, scan, then replay from the cursor | A key's value comes before older changes, which breaks the order per key |
+| Scan in step with the feed, and drop the changes of keys that are not scanned yet | Exact, but only for a consumer that stores its cursor atomically. One that saw a key, resumes from an earlier cursor, and finds that key deleted meanwhile, keeps it forever |
+| **Scan in step with the feed, and send all changes** | Chosen |
+
+The replica takes a page of keys and a snapshot of its history in one step, and adds the keys only to a page that reaches the end of that history.
+The cursor has the next hash, so a snapshot survives a failover like the rest of the feed. It is not one instant across keys.
+
+## Catching up
+
+A file is sorted by key, so any part of its feed costs a pass over all of it. A page of 256 KiB from a file of 32 MiB would read that file 128 times.
+A pass therefore yields 4 MiB, the node keeps the rest for 5 s, and the router reads 16 pages of one shard in a row, from eight shards at a time.
+
+For 2.5 million changes in files, one Go client took 445,000 to 709,000 changes/s at about 1 µs of its own CPU each, and gRPC 308,000 to 417,000. The five cores were the limit, so **the million is not shown**.
+About two thirds of a replica's work on a page is the pass. Over gRPC, the stream's goroutine spends about 1.2 µs per change, most of it to build and marshal messages; encoding them directly is the next step.
+`wqkv watch` spent 6 µs of CPU per change, mostly on JSON, and now encodes on up to eight cores.
