@@ -25,5 +25,11 @@ func init() {
 			original: "r.KeyPage != nil && r.isAtEnd()", replacement: "r.KeyPage != nil",
 			testPackage: "core/feed", testName: "TestSnapshotPageWaitsForAllEarlierChanges",
 		},
+		mutant{
+			name: "feed_skips_read_barrier", file: "core/shard/request.go",
+			original:    "case command.PeekKind(body).IsRead():",
+			replacement: "case command.PeekKind(body) == command.ReadFeed:\ns.answerRead(admitted, body)\ncase command.PeekKind(body).IsRead():",
+			testPackage: "core/engine", testName: "TestReplicaBehindAFeedCursorDoesNotRefuseIt",
+		},
 	)
 }

@@ -5,7 +5,6 @@ package shard
 // reads the page from a snapshot. A replica that cannot read a file refuses, and the router asks the other members.
 
 import (
-	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -80,16 +79,12 @@ func (e *Env) startPageJobs() {
 }
 
 func (s *Shard) startPageJob(read passedRead) {
-	if s.refuseReplacedState(read) {
+	if s.refuseReplacedState(read) || s.refusePendingHistory(read.request) {
 		return
 	}
 	id := s.GetShard()
 	request := decodeRead(read.body)
 	source := statement.Source{Snapshot: s.machine.getStore().GetHistory().OpenSnapshot(), Indexes: &s.env.HistoryIndexes}
-	if !source.Snapshot.IsEnabled() && s.env.History.RetentionMs != 0 {
-		s.fail(read.request, command.StatusUnavailable, command.RefusalHistoryOff, "history_retention is set, and the shard's leader has yet to log that")
-		return
-	}
 	var outcome statement.Outcome
 	s.env.pages.jobCount++
 	s.env.Host.StartArchiveJob(&filesync.Job{
@@ -118,8 +113,6 @@ func (s *Shard) finishPage(read passedRead, outcome statement.Outcome) {
 	case !s.IsAvailable() || !s.machine.getStore().GetHistory().GetCatalog().HasFile(outcome.UnreadFile):
 		s.queuePage(read)
 	default:
-		const format = "no reachable replica of shard %d can read the history file %s, which may have changes of this key. Start the replicas " +
-			"that are down; if none has a good copy, `wqkv recover drop-file %[2]s` gives up the shard's history through that file"
-		s.fail(read.request, command.StatusUnavailable, command.RefusalArchiveUnreadable, fmt.Sprintf(format, s.GetShard(), outcome.UnreadFile.Name))
+		s.refuseUnreadableHistory(read.request, outcome.UnreadFile)
 	}
 }
