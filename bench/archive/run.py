@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures idempotency keys on disk, on a temporary cluster. Each case prints its figures last, and takes up to ten minutes on 32 cores."""
+"""Measures idempotency keys and history on disk, on a temporary cluster. Each case prints its figures last, and takes up to ten minutes on 32 cores."""
 
 import argparse
 import contextlib
@@ -9,6 +9,7 @@ import statistics
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 from local_cluster import NODE_COUNT, REPLICA_COUNT, Cluster, Report, run_process, start_cluster, wait_until
 
@@ -259,7 +260,28 @@ def run_month(benchmark: Benchmark) -> list[str]:
     ]
 
 
-CASES = {"hot-key": run_hot_key, "memory": run_memory, "cpu": run_cpu, "cold": run_cold, "month": run_month}
+def run_history(benchmark: Benchmark) -> list[str]:
+    """The last 50 changes of a key, and the catch-up of the feed, with 100 million changes of a million keys in 128 shards."""
+    change_count = benchmark.scale_size(100e6)
+    key_count = benchmark.scale_size(1e6)
+    deadline = time.monotonic() + benchmark.options.fill_seconds
+    with benchmark.start_cluster("--history-retention", "720h", "--shards", max(benchmark.scale_size(128), 1)) as cluster:
+        cursor = cluster.run_command("export", "--sum", "--max-pause", "0s")["cursor"]
+        load = (*ADDS_ONLY, "--workload", "merchant", "--keys", key_count, "--rate", 0, "--concurrency", 4096, "--duration", "20s")
+        reports: list[Report] = []
+        stored_count = 0
+        while stored_count < change_count and time.monotonic() < deadline:
+            reports.append(cluster.run_load(*load))
+            stored_count += reports[-1]["write"]["succeeded"] + reports[-1]["hot"]["succeeded"]
+        cluster.wait_for_merges(30)
+        cluster.drop_page_cache()
+        flags = ["-endpoints", cluster.nodes[0].url, "-keys", key_count, "-cursor", cursor, "-changes", stored_count]
+        figures = subprocess.check_output(["go", "run", "./history", *map(str, flags)], cwd=Path(__file__).parent.parent, text=True)
+        history_bytes = sum(node.read_metric("archive_history_bytes") for node in cluster.nodes) / REPLICA_COUNT
+    return [f"{stored_count} changes, {history_bytes / MIB:.0f} MiB in files: {describe_failures(*reports)}", *figures.splitlines()]
+
+
+CASES = {"hot-key": run_hot_key, "memory": run_memory, "cpu": run_cpu, "cold": run_cold, "month": run_month, "history": run_history}
 
 
 def main() -> None:
@@ -270,7 +292,7 @@ def main() -> None:
     parser.add_argument("--generator", help="the wqkv that sends the load, if binary is an earlier release")
     parser.add_argument("--baseline", help="cpu: the wqkv to compare with")
     parser.add_argument("--rate", type=float, help="keyed writes per second, in place of the case's default")
-    parser.add_argument("--fill-seconds", type=float, default=420, help="hot-key, memory, cold: the time after which no further keys are added")
+    parser.add_argument("--fill-seconds", type=float, default=420, help="hot-key, memory, cold, history: the time after which no further keys are added")
     parser.add_argument("--retention-days", type=float, help="month: a finite idempotency_retention, in its days")
     parser.add_argument("--scale", type=float, default=1, help="fraction of the full size, such as 0.01 for a rehearsal")
     parser.add_argument("--dev-flags", default="", help="further flags of `wqkv dev`")
