@@ -55,6 +55,14 @@ The cursor has the next hash, so a snapshot survives a failover like the rest of
 A file is sorted by key, so any part of its feed costs a pass over all of it. A page of 256 KiB from a file of 32 MiB would read that file 128 times.
 A pass therefore yields 4 MiB, the node keeps the rest for 5 s, and the router reads 16 pages of one shard in a row, from eight shards at a time.
 
-For 2.5 million changes in files, one Go client took 445,000 to 709,000 changes/s at about 1 µs of its own CPU each, and gRPC 308,000 to 417,000. The five cores were the limit, so **the million is not shown**.
+**Wrong guess: a page can be hedged like any read.** A pass outlasts the hedge delay, so the router repeated it on a second replica, and spread later pages to replicas that lacked the rest.
+A large page now goes to the leader, and is hedged only after 1 s or when its node is unresponsive. Three alternating runs of one Go client, over 3.3 million changes of eight shards, mostly in merged files:
+
+| Large pages | Changes/s | CPU of all nodes per change, µs |
+|---|---|---|
+| Hedged and spread | 473,000; 395,000; 391,000 | 7.6; 9.5; 9.3 |
+| **Not** | 1,141,000; 1,003,000; 821,000 | 1.8; 2.1; 2.7 |
+
+The client takes about 0.9 µs per change. gRPC was measured only before this change, at 308,000 to 417,000 changes/s.
 About two thirds of a replica's work on a page is the pass. Over gRPC, the stream's goroutine spends about 1.2 µs per change, most of it to build and marshal messages; encoding them directly is the next step.
 `wqkv watch` spent 6 µs of CPU per change, mostly on JSON, and now encodes on up to eight cores.

@@ -72,6 +72,7 @@ type operationState struct {
 	hasTwoCommits        bool           // the leader answers only after another shard has committed the credit
 	isOldForm            bool           // every attempt has command.SessionOldForm
 	mayWaitForFiles      bool           // a read whose duration says nothing about its node's other answers
+	isCostly             bool           // a read that may pass over a file, of which only its replica keeps the rest
 	startsWithRelay      bool           // attempts[0] is a relay that replaces the attempt on the leader
 	attemptMask          uint8
 	sendCount            int

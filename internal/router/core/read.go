@@ -25,7 +25,7 @@ func (p *partition) advanceRead(op *operation, now time.Duration) time.Duration 
 	var target *Connection
 	cost := 0
 	if op.attemptMask == 0 {
-		if op.sendCount == 0 && !isHedgingDisabled && !op.isTurn {
+		if op.sendCount == 0 && !isHedgingDisabled && !op.isTurn && !op.isCostly {
 			target = p.selectAlternateReplica(op.route, now)
 		}
 		if target == nil {
@@ -44,6 +44,9 @@ func (p *partition) advanceRead(op *operation, now time.Duration) time.Duration 
 		// A hedge that was redirected continues at the replica that is ahead.
 		if conn := op.takeRedirect(now); conn != nil && p.send(op, conn, rolePrimary, now) {
 			return now + conn.getHedgeDelay()
+		}
+		if op.isCostly && op.isAnswerExpected() && now-op.lastSentAt < costlyReadDelay {
+			return now + maxPollInterval
 		}
 		healthyCount := 0
 		for pending := range op.iterateAttempts {

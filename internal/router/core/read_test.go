@@ -87,6 +87,21 @@ func TestHedgesAreBudgeted(t *testing.T) {
 	}
 }
 
+func TestLargeFeedPageIsNotHedgedWhileItsNodeAnswers(t *testing.T) {
+	for _, pageBytes := range []int{command.MinFeedPageBytes, command.LargeFeedPageBytes} {
+		f := newFixture(t)
+		for _, link := range f.links {
+			link.latency = 60 * time.Millisecond
+		}
+		request := command.ReadFeedArguments{PageBytes: pageBytes}.BuildCommand(buildGet().Key)
+		f.submitRequest(&request, Options{Timeout: time.Second})
+		f.runFor(50 * time.Millisecond)
+		if count := f.countSentRequests(); (count == 1) != (pageBytes == command.LargeFeedPageBytes) {
+			t.Errorf("a page of %d bytes has %d attempts; expected a hedge only for a small one", pageBytes, count)
+		}
+	}
+}
+
 // The reads of a shard that waited for a quorum have made its fast members degraded too.
 func TestStalledReadLeavesForAFarFasterDegradedReplica(t *testing.T) {
 	f := newFixture(t)

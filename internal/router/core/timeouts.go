@@ -73,6 +73,8 @@ const (
 	// stalledReadDelay is the interval at which a read exceeds the limits on hedges, so that
 	// replicas that cannot reach a quorum do not delay it until its deadline.
 	stalledReadDelay = 250 * time.Millisecond
+	// costlyReadDelay is well above a pass over the largest history file, which a hedge would repeat.
+	costlyReadDelay = time.Second
 	// A node is busy if its read latency exceeds another's by half plus busyMargin. A follower's extra round would cancel a smaller gain.
 	busyMargin = 2 * time.Millisecond
 	// readRateInterval is long enough to count a hot shard's reads, and short beside the life of a hot key.
