@@ -57,6 +57,18 @@ func startClusterOnSmallDisks(t *testing.T, replicaCount int) (c *testCluster, d
 	return startCluster(t, config), disks
 }
 
+func (l *ledger) waitForRefusedWrite() {
+	c := l.cluster
+	c.t.Helper()
+	c.waitUntil(func() error {
+		response := c.send(l.addIdentity(record.Request{Method: record.Add, Key: "probe", Amount: 1, Create: true}))
+		if response.Code != "resource_exhausted" {
+			return fmt.Errorf("a new write got %+v, expected resource_exhausted", response)
+		}
+		return nil
+	})
+}
+
 func TestFullDisks(t *testing.T) {
 	runWithReplicas(t, 6, func(t *testing.T, replicaCount int) {
 		c, disks := startClusterOnSmallDisks(t, replicaCount)
@@ -73,19 +85,31 @@ func TestFullDisks(t *testing.T) {
 		for _, disk := range disks[minorityCount:] {
 			disk.fill(t, 2<<20)
 		}
-		c.waitUntil(func() error {
-			response := c.send(l.addIdentity(record.Request{Method: record.Add, Key: "probe", Amount: 1, Create: true}))
-			if response.Code != "resource_exhausted" {
-				return fmt.Errorf("a new write got %+v, expected resource_exhausted", response)
-			}
-			return nil
-		})
+		l.waitForRefusedWrite()
 		l.verify()
 		cluster.KillNodes(c.ListMembers())
 		for _, disk := range disks {
 			disk.free(t)
 		}
 		c.heal()
+		l.writePayments(200)
+		l.verify()
+	})
+}
+
+// Larger nodes are the runbook's remedy, so the moves must need no room on the full ones.
+func TestReplacementOfFullNodes(t *testing.T) {
+	runWithReplicas(t, onlyInFullRun, func(t *testing.T, replicaCount int) {
+		c, disks := startClusterOnSmallDisks(t, replicaCount)
+		l := c.openLedger("payments")
+		l.writePayments(1000)
+		for _, disk := range disks[:c.NodeCount] {
+			disk.fill(t, 4<<20)
+		}
+		l.waitForRefusedWrite()
+		for _, node := range c.shuffleMembers() {
+			c.replaceNode(node)
+		}
 		l.writePayments(200)
 		l.verify()
 	})

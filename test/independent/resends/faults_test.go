@@ -83,3 +83,22 @@ func TestTrustedDisks(t *testing.T) {
 		l.verify()
 	})
 }
+
+func TestReplacementOfNodeWithLastCopies(t *testing.T) {
+	runWithReplicas(t, onlyInFullRun, func(t *testing.T, replicaCount int) {
+		c := startCluster(t, newConfig(t, "cluster", replicaCount))
+		l := c.openLedger("payments")
+		l.writePayments(2000)
+		c.waitForIdleArchive()
+		members := c.shuffleMembers()
+		for _, node := range members[1:] {
+			paths, err := node.ListArchiveFiles()
+			requireNoError(t, err)
+			for _, path := range paths {
+				c.damageFile(path)
+			}
+		}
+		c.replaceNode(members[0])
+		l.verify()
+	})
+}
