@@ -58,6 +58,11 @@ func init() {
 			testPackage: "core/replica", testName: "TestRebootDoesNotPostponeCommittedRecoveryOfAnotherMember",
 		},
 		{
+			name: "observation_ignores_votes_of_replaced_processes", file: "core/quorum/voters.go",
+			original: " && t.outvotesReplacedProcesses(replies, missing)", replacement: "",
+			testPackage: "core/replica", testName: "TestObservationNeedsWriteVotesBesideReplacedProcesses",
+		},
+		{
 			name: "observed_voters_are_not_absent", file: "core/quorum/voters.go",
 			original: "missing|replies.Lost", replacement: "missing&^replies.Observed|replies.Lost",
 			testPackage: "core/engine", testName: "TestObservedOldDiskBesideDeadVoterHidesNoWrite",

@@ -170,11 +170,20 @@ func (t *indexedTable) hasQuorum(kind Kind, replies Replies) bool {
 		return true
 	}
 	oldDiskCount := t.maxOldDisks
-	if missing&^replies.Observed == 0 {
+	if missing&^replies.Observed == 0 && t.outvotesReplacedProcesses(replies, missing) {
 		oldDiskCount = 1 // every voter has replied, as under rule B, but not durably
 	}
 	return t.sumVotes(counted) >= threshold &&
 		t.toleratesOldDisks(kind, missing|replies.Lost, replies.Recovering&^replies.Verified, oldDiskCount)
+}
+
+// outvotesReplacedProcesses reports that the observed members can form no quorum with the processes that a minority
+// of the accepting ones may have replaced. Observed members stay unverified, but that stops such a quorum under rule C
+// only if they and the members outside it have W votes.
+func (t *indexedTable) outvotesReplacedProcesses(replies Replies, observed Set) bool {
+	replacements := replies.Accepted & (replies.Lost | replies.Recovering&^replies.Verified)
+	remainingVotes := t.sumVotes(replies.Accepted) - t.sumLargestVotes(replacements, t.maxOldDisks)
+	return remainingVotes+t.sumLargestVotes(observed, t.maxOldDisks) >= t.thresholds[Write]
 }
 
 // toleratesOldDisks reports that the absent members and oldDiskCount unverified ones are no quorum that conflicts with kind.

@@ -121,11 +121,10 @@ func (c *cluster) observeVoterBeforeItsRecoveryEntryIsFlushed() (firstMachines [
 	return []*node{c.startOnSecondMachine(2, c.copyDisk(2)), c.startOnSecondMachine(3, c.copyDisk(3))}
 }
 
-// Node 5 is cut off after each tick in turn, until the leader commits with its observation.
-func TestObservedVoterCompletesNoQuorumWithReplacedProcesses(t *testing.T) {
-	commitCount := 0
+// resumeReplacedProcessesBesideObservedVoter cuts node 5 off after each tick in turn, until the leader commits with its observation.
+func resumeReplacedProcessesBesideObservedVoter(t *testing.T, table quorum.Table) (commitCount int) {
 	for partitionDelay := time.Duration(0); partitionDelay <= replica.RoundTimeout && commitCount < 3; partitionDelay += tickInterval {
-		c := startCluster(t, majorityTable)
+		c := startCluster(t, table)
 		firstMachines := c.observeVoterBeforeItsRecoveryEntryIsFlushed()
 		c.Advance(partitionDelay)
 		c.Partition(5)
@@ -148,8 +147,20 @@ func TestObservedVoterCompletesNoQuorumWithReplacedProcesses(t *testing.T) {
 		c.waitForRecovery(2, 3, 5)
 		c.expectValue("new", 2, 3, 5)
 	}
-	if commitCount == 0 {
+	return commitCount
+}
+
+func TestObservedVoterCompletesNoQuorumWithReplacedProcesses(t *testing.T) {
+	if resumeReplacedProcessesBesideObservedVoter(t, majorityTable) == 0 {
 		t.Fatal("no schedule committed with the observation of node 5")
+	}
+}
+
+// Node 4 has no vote, so node 5 and the first machines would pass rule C without node 1, although node 5 is unverified.
+func TestObservationNeedsWriteVotesBesideReplacedProcesses(t *testing.T) {
+	commitCount := resumeReplacedProcessesBesideObservedVoter(t, buildTable(3, 3, 1, 1, 1, 0, 1))
+	if commitCount != 0 {
+		t.Fatalf("%d schedules committed with the observation of node 5, expected none", commitCount)
 	}
 }
 
