@@ -82,7 +82,7 @@ func TestRestoreAcrossReadOnlyAndRestart(t *testing.T) {
 		restored.requireCommandError("read_only", "restore", directory, "--retry-timeout", "3s")
 		restored.runCommand("settings", "set", "read_only=false")
 		cluster.KillNodes(restored.ListMembers())
-		requireNoError(t, restored.Heal(t.Context(), recoveryTimeout))
+		requireNoError(t, cluster.StartNodes(restored.ListMembers()))
 		l.restoreAndVerify(restored, directory)
 	})
 }
