@@ -63,6 +63,7 @@ A large page now goes to the leader, and is hedged only after 1 s or when its no
 | Hedged and spread | 473,000; 395,000; 391,000 | 7.6; 9.5; 9.3 |
 | **Not** | 1,141,000; 1,003,000; 821,000 | 1.8; 2.1; 2.7 |
 
-The client takes about 0.9 µs per change. gRPC was measured only before this change, at 308,000 to 417,000 changes/s.
+The client takes about 0.9 µs per change. The other interfaces miss the million: gRPC reached 667,000 and 650,000 changes/s,
+and single runs had about 340,000 for `wqkv watch` and 155,000 for JSON lines.
 About two thirds of a replica's work on a page is the pass. Over gRPC, the stream's goroutine spends about 1.2 µs per change, most of it to build and marshal messages; encoding them directly is the next step.
 `wqkv watch` spent 6 µs of CPU per change, mostly on JSON, and now encodes on up to eight cores.
