@@ -7,6 +7,7 @@ import os
 import re
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 import urllib.request
@@ -73,6 +74,16 @@ def wait_until(is_done: Callable[[], bool], timeout_s: float, interval_s: float 
     return True
 
 
+def print_progress(report: Report, elapsed_s: float) -> None:
+    """A case that fails or is interrupted still leaves these figures."""
+    writes = report.get("hot") or report["write"]
+    print(
+        f"{time.strftime('%M:%S')} {elapsed_s + 1:.0f} s: {writes['ops_per_second']:.0f} writes/s, p50 {writes['p50_ms']:.2f}, p99 {writes['p99_ms']:.2f} ms, "
+        f"{report['cpu_cores']:.2f} cores, {report['archive_reads'] / max(writes['succeeded'], 1):.2f} reads per write, {report['failed']} failed",
+        file=sys.stderr, flush=True,
+    )
+
+
 class Cluster:
     """generator is the binary that sends the load, which can be newer than that of the nodes."""
 
@@ -114,7 +125,9 @@ class Cluster:
         if report["violation_count"]:
             raise RuntimeError(f"WRONG ANSWERS: {report['violations']}")
         elapsed_s, cpu_s = (last - first for first, last in zip(samples[0], samples[-1]))
-        return report | {"cpu_cores": cpu_s / elapsed_s, "archive_reads": self.count_archive_reads() - earlier_read_count}
+        report |= {"cpu_cores": cpu_s / elapsed_s, "archive_reads": self.count_archive_reads() - earlier_read_count}
+        print_progress(report, elapsed_s)
+        return report
 
     def count_archive_reads(self) -> float:
         return sum(node.read_metric("archive_reads_total") for node in self.nodes)

@@ -33,7 +33,7 @@ class Benchmark:
         return round((self.options.rate or default_rate) * math.sqrt(self.options.scale))
 
     def scale_seconds(self, seconds: float) -> int:
-        return max(round(seconds * math.sqrt(self.options.scale)), 2)
+        return self.options.seconds or max(round(seconds * math.sqrt(self.options.scale)), 2)
 
     def scale_size(self, size: float) -> int:
         return round(size * self.options.scale)
@@ -195,7 +195,7 @@ def run_cpu(benchmark: Benchmark) -> list[str]:
 
 def run_cold(benchmark: Benchmark) -> list[str]:
     """The merchant at 5,000 Adds/s after 10 million keys, with all filters in memory, and with a share for a tenth of the keys."""
-    key_count = benchmark.scale_size(10e6)
+    key_count = benchmark.options.key_count or benchmark.scale_size(10e6)
     hot_rate = benchmark.get_rate(5000)
     lines, median_p99s = [], []
     for label, filter_bytes in ("all filters", 0), ("a tenth", round(key_count / 10 * FILTER_BYTES_PER_KEY)):
@@ -292,6 +292,8 @@ def main() -> None:
     parser.add_argument("--generator", help="the wqkv that sends the load, if binary is an earlier release")
     parser.add_argument("--baseline", help="cpu: the wqkv to compare with")
     parser.add_argument("--rate", type=float, help="keyed writes per second, in place of the case's default")
+    parser.add_argument("--seconds", type=int, help="hot-key, cpu, cold: the duration of each measured run, in place of the case's default")
+    parser.add_argument("--key-count", type=int, help="cold: the keys to store first, in place of 10 million")
     parser.add_argument("--fill-seconds", type=float, default=420, help="hot-key, memory, cold, history: the time after which no further keys are added")
     parser.add_argument("--retention-days", type=float, help="month: a finite idempotency_retention, in its days")
     parser.add_argument("--scale", type=float, default=1, help="fraction of the full size, such as 0.01 for a rehearsal")
