@@ -11,12 +11,10 @@ import (
 )
 
 const (
-	// maxReadJobs is the queue depth that checks give the disk. With 0.5 ms per read, it serves 64,000 reads/s.
-	maxReadJobs = 32
-	// A job does its reads one after another. It takes minJobReads if there are that many, which saves wake-ups,
-	// and up to maxJobReads when all jobs are busy.
-	minJobReads = archive.MaxOldRuns
-	maxJobReads = 64
+	// A job gives the disk all its reads at once. It takes tasks until it has maxJobReads, so that the last one still
+	// fits a batch of 32. With 0.5 ms per batch, maxReadJobs serve about 900,000 reads/s.
+	maxReadJobs = 16
+	maxJobReads = 32 - archive.MaxOldRuns + 1
 	// maxQueuedReads bounds the reads that wait for a job, apart from those of one task.
 	maxQueuedReads = archive.MaxOldRuns * MaxSearches
 )
@@ -52,19 +50,15 @@ func (n *Node) queueTask(task *readTask) {
 func (n *Node) startReadJobs() {
 	queue := &n.disk
 	for len(queue.tasks) > 0 && queue.jobCount < maxReadJobs {
-		tasks := n.takeTasks(min(max(queue.readCount/maxReadJobs, minJobReads), maxJobReads))
+		tasks := n.takeTasks(maxJobReads)
 		if len(tasks) == 0 {
 			return
 		}
 		queue.jobCount++
 		n.host.StartArchiveJob(&filesync.Job{
-			Kind:  filesync.JobRead,
-			Shard: tasks[0].shard,
-			Run: func(disk archive.Disk) {
-				for _, task := range tasks {
-					task.runReads(disk)
-				}
-			},
+			Kind:   filesync.JobRead,
+			Shard:  tasks[0].shard,
+			Run:    func(disk archive.Disk) { runReads(disk, tasks) },
 			Finish: func() { n.finishReadJob(tasks) },
 		})
 	}
@@ -93,18 +87,33 @@ func (t *readTask) isAwaited(now time.Duration) bool {
 	return now-t.queuedAt < resendInterval
 }
 
-func (t *readTask) runReads(disk archive.Disk) {
-	for index := range t.reads {
-		needed := &t.reads[index]
-		file := archive.File{Descriptor: needed.file, Data: disk.GetData(archive.Key{Shard: t.shard, Name: needed.file.Name})}
-		var found command.Check
-		err := file.VisitRecords(archive.Range{First: needed.hash, Last: needed.hash}, found.AddRecord)
-		if err == nil {
-			needed.isDone = true
-			needed.found = found
-		} else if isDamage(err) {
-			t.damaged = append(t.damaged, needed.file.Name)
+func runReads(disk archive.Disk, tasks []*readTask) {
+	type taskRead struct {
+		task   *readTask
+		needed *read
+	}
+	taskReads := make([]taskRead, 0, len(tasks)*archive.MaxOldRuns)
+	lookups := make([]archive.Lookup, 0, cap(taskReads))
+	for _, task := range tasks {
+		for index, needed := range task.reads {
+			taskReads = append(taskReads, taskRead{task: task, needed: &task.reads[index]})
+			key := archive.Key{Shard: task.shard, Name: needed.file.Name}
+			lookups = append(lookups, archive.Lookup{Key: key, File: needed.file, Hash: needed.hash})
 		}
+	}
+	archive.OpenLookups(disk, lookups, func(index int, file archive.File) {
+		taskReads[index].task.runRead(taskReads[index].needed, file)
+	})
+}
+
+func (t *readTask) runRead(needed *read, file archive.File) {
+	var found command.Check
+	err := file.VisitRecords(archive.Range{First: needed.hash, Last: needed.hash}, found.AddRecord)
+	if err == nil {
+		needed.isDone = true
+		needed.found = found
+	} else if isDamage(err) {
+		t.damaged = append(t.damaged, needed.file.Name)
 	}
 }
 
