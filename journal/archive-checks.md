@@ -84,7 +84,7 @@ Every balance was right, and all 21,017 resends got their first outcome. Then th
 | All | 5,000; 5,001; 5,000 | 30; 33; 15 | 26; 25; 28 | |
 | Under a tenth | 4,259; 5,007; 5,006 | refusals; 86; 44 | 37; 35; 35 | 3.5; 2.3; 2.3 |
 
-**So on shared, saturated CPUs the p99 was 2.6 to 3 times that with filters, where the aim is 1.5,** and the reads added about 100 µs of CPU time per write. `bench/archive/run.py cold` measures it on an idle machine.
+**So on shared, saturated CPUs the p99 was 2.6 to 3 times that with filters, where the aim is 1.5,** and the reads added about 100 µs of CPU time per write. Reads have since become batches: [archive-benchmarks.md](archive-benchmarks.md) has the runs on an idle machine.
 
 In the leader's profile a read takes 43 µs of CPU time: 21 in `pread`, and most of the rest to name, open and close the file. Keeping files open would save a fifth of that leader's time while it has few.
 But the hash selects the file, so with the 12,000 files of the merchant's month a cache of descriptors would rarely hit. It was not built.
