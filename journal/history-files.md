@@ -35,7 +35,7 @@ One file of 75,000 adds and transfers, each with a UUID as its idempotency key a
 | Zstandard, fastest | 57.5 | 690 | 160 |
 
 The prototype's 51 bytes were a wrong guide: it stored an identity as 16 bytes, and the API returns the 36 characters that were sent. Only an entropy coder shrinks those.
-On balances S2 about pays for itself in smaller copies, and no more. It stays for values that are text, which this did not measure. Zstandard saves 28% of the disk, but its 0.6 µs more per build is a fifth of the CPU budget, and the feed decodes a file several times.
+On balances S2 about pays for itself in smaller copies, and no more. It stays for values that are text, of which only padded ones were tried. Zstandard saves 28% of the disk, but its 0.6 µs more per build is a fifth of the CPU budget, and the feed decodes a file several times.
 
 ## Large tails instead of merges
 
@@ -50,6 +50,9 @@ The first design froze a tail at 2 MiB, and merged 12 into a file. Shares of the
 So history's own functions take 8 to 10% of the servers' time with large tails, and 13% with merges that had not reached every record yet. That omits its longer entries and its garbage, and a third run with 2 MiB that was too slow to merge.
 The totals were 40 to 47 µs per write without history, and 44 to 59 with it; that spread hides the answer, so **the 15% are not shown, and are probably missed where files are merged**.
 Five of the six runs with history fell behind that rate and were refused in part as `resource_exhausted`, and none of the three without. Three later runs on a less busy machine had no refusal. The cause was probably overload, but those runs did not record it.
+
+On a quieter machine, three alternating runs of 18 s at 100,000 per second, near the saturation of five CPUs and without merges, took 38.1, 36.9 and 41.5 µs per write without history.
+With it they took 42.1, 44.5 and 46.9: **10%, 21% and 13% more**. They had 4 to 6% of their writes fail, and one run without history 0.5%.
 
 Tails of 8 MiB need memory, so the node's budget for all tails rose from 64 to 256 MiB, which is a 16th of 4 GiB. That is about enough for 48 replicas. A node with more, or with less memory, freezes early, and merges bound the files then:
 
