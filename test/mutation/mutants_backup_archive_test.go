@@ -46,7 +46,7 @@ func init() {
 		},
 		{
 			name: "pin_takes_the_present_catalog", file: "core/kv/savepoints.go",
-			original: "*leased.view.Outcomes.GetCatalog()", replacement: "*s.outcomes.GetCatalog()",
+			original: "leased.view.GetCatalogs()", replacement: "s.OpenView().GetCatalogs()",
 			testPackage: "core/kv", testName: "TestSavepointOfACreditPinsItsFilesBeforeItsLease",
 		},
 		{

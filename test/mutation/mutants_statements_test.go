@@ -11,6 +11,11 @@ func init() {
 			testName:    "TestLookupAtAnIsolatedReplicaIsRefused",
 		},
 		{
+			name: "statement_passes_a_drop", file: "core/shard/list_changes.go",
+			original: ", s.findLastDrop())", replacement: ", 0)",
+			testName: "TestListChangesWaitsForAnAcknowledgedDrop",
+		},
+		{
 			name: "lookup_skips_unread_file", file: "core/shard/lookup.go",
 			original:    "s.failSearch(read.request, result)",
 			replacement: "s.answerLookup(read, command.Check{LastTail: result.UnreadFile.Tails.Last})",
@@ -40,7 +45,7 @@ func init() {
 		},
 		{
 			name: "statement_ignores_unapplied_entry", file: "core/shard/list_changes.go",
-			original: "return s.findLastWrite(keyHash)", replacement: "return 0",
+			original: "max(s.findLastWrite(keyHash), ", replacement: "max(0, ",
 			testName: "TestListChangesWaitsForTheKeysUnappliedEntry",
 		},
 		{

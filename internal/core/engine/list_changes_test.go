@@ -114,6 +114,36 @@ func TestListChangesWaitsForTheKeysUnappliedEntry(t *testing.T) {
 	}
 }
 
+func TestListChangesWaitsForAnAcknowledgedDrop(t *testing.T) {
+	c := startHistoryFileCluster(t, 4)
+	lost := c.listHistoryFiles(1)[1]
+	c.ExpectStatus(c.Submit(1, command.DropFileArguments{Name: lost.Name, UnixMs: c.getUnixMs()}.BuildCommand()), command.StatusOK)
+	expectedMs := c.openHistorySnapshot(1).GetRetainedSinceMs()
+	c.crash(1) // the followers have the entry, and do not know that it is committed
+	arguments := command.ListChangesArguments{Limit: 1, StartMs: math.MinInt64, EndMs: math.MaxInt64}
+	const expectedCount = 4
+	answerCount := 0
+	for end := c.Now + 5*time.Second; answerCount < expectedCount && c.Now < end; c.Advance(stepInterval) {
+		var reads []*scripted.Request
+		for _, id := range allNodes[1:] {
+			reads = append(reads, c.Submit(id, arguments.BuildCommand(scripted.Key)))
+		}
+		for _, read := range reads {
+			if !c.WaitForResult(read).Status.IsDefinite() {
+				continue
+			}
+			answerCount++
+			page, err := command.DecodeChangePage(read.Value)
+			if err != nil || page.RetainedSinceMs != expectedMs {
+				t.Fatalf("a replica retains changes since %d ms (error %v), expected %d", page.RetainedSinceMs, err, expectedMs)
+			}
+		}
+	}
+	if answerCount < expectedCount {
+		t.Fatalf("%d reads were answered, expected %d", answerCount, expectedCount)
+	}
+}
+
 func TestChangeCursorSurvivesFailoverRestartAndArchiving(t *testing.T) {
 	t.Parallel()
 	c := startStatementCluster(t, freezeEachRecord, mergeFourFiles)

@@ -45,7 +45,20 @@ func (s *Shard) findLastEntryForChanges(keyHash uint64, body []byte) uint64 {
 	if !records.IsEnabled() || request.GetListChanges().Cursor.AnchorPosition > records.GetEnd().Position {
 		return s.replica.GetLog().GetLastIndex()
 	}
-	return s.findLastWrite(keyHash)
+	return max(s.findLastWrite(keyHash), s.findLastDrop())
+}
+
+// findLastDrop returns the last unapplied index of a DropFile, or 0. A page from before an acknowledged
+// drop would end at the dropped file, with a cursor that has expired already.
+func (s *Shard) findLastDrop() uint64 {
+	log := s.replica.GetLog()
+	for index := log.GetLastIndex(); index > s.GetAppliedIndex(); index-- {
+		payload, isCommand := log.GetCommand(index)
+		if isCommand && command.PeekKind(payload) == command.DropFile {
+			return index
+		}
+	}
+	return 0
 }
 
 func (s *Shard) queuePage(read passedRead) {
