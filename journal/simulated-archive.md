@@ -80,4 +80,5 @@ Each change of a schedule moves all seeds. Three pinned seeds caught the mutant 
 | A settlement lacks its snapshot number | 6 of 40 | 22 of 40 |
 | A transfer is debited on a stalled link | 10 of 30 | 28 of 30 |
 
-Twelve further seeds of each overload at ten times saturation gave a worst second of 90% to 97% on one key, against a limit of 90%, and one takeover among the transfers to one account. Those two cases now take the median of three seeds. That takeover is not explained.
+Twelve further seeds of each overload at ten times saturation gave a worst second of 90% to 97% on one key, against a limit of 90%, and one takeover among the transfers to one account. That takeover is not explained.
+Those two cases briefly took the median of three seeds. A second reader found that weaker, since it forgives one bad seed, so they are back at one seed that must meet every limit.

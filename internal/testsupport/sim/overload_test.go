@@ -57,44 +57,23 @@ func TestOverloadKeepsItsGoodputAndEnds(t *testing.T) {
 				config := NewOverloadConfig(pattern, multiple)
 				// Limits in counts, such as the burst of hedges, are per shard and do not shrink with CostScale.
 				config.CostScale, config.ShardCount, config.Timeout = 10, 7, 5*time.Second
-				// With one saturated leader, about one seed in twelve has a takeover or a second at the limit of goodput.
-				seedCount := uint64(1)
-				if multiple == 10 && (pattern == OneKey || pattern == ToOneAccount) {
-					seedCount = 3
+				report := runOverloadOrFail(t, config)
+				end := config.Duration + config.After
+				heavy, light := report.Heavy.Summarize(-config.Before, end), report.Light.Summarize(-config.Before, end)
+				if percents := report.ListGoodputPercents(time.Second); slices.Min(percents) < 90 {
+					t.Errorf("the goodput per second is %.0f%% of saturation, expected at least 90%%", percents)
 				}
-				var goodputPercents []float64
-				var changeCounts []int
-				for config.Seed = 1; config.Seed <= seedCount; config.Seed++ {
-					report := runOverloadOrFail(t, config)
-					config.Saturation = report.Config.Saturation
-					checkOverloadAnswers(t, report)
-					goodputPercents = append(goodputPercents, slices.Min(report.ListGoodputPercents(time.Second)))
-					changeCounts = append(changeCounts, report.During.Verdicts+report.During.VoteChanges+report.During.Takeovers)
+				if heavy.FailureCount > 0 || heavy.RefusalP99 > 100*millisecond || light.FailureCount+light.RefusalCount > 0 {
+					t.Errorf("heavy clients: %v; light client: %v; expected only prompt refusals of the heavy ones", heavy, light)
 				}
-				slices.Sort(goodputPercents)
-				slices.Sort(changeCounts)
-				if goodputPercents[seedCount/2] < 90 {
-					t.Errorf("the goodput in each seed's worst second is %.0f%% of saturation, expected a median of at least 90%%", goodputPercents)
+				if changes := report.During; changes.Verdicts+changes.VoteChanges+changes.Takeovers > 0 {
+					t.Errorf("the overload caused %+v; expected no verdict, vote change or takeover", changes)
 				}
-				if changeCounts[seedCount/2] > 0 {
-					t.Errorf("the seeds had %v verdicts, vote changes and takeovers, expected a median of 0", changeCounts)
+				if last := report.Heavy.Summarize(end-500*millisecond, end); last.RefusalCount > 0 || last.P50 > 2*report.Heavy.Summarize(-config.Before, 0).P99 {
+					t.Errorf("at the end: %v; expected the latency from before the overload", last)
 				}
 			})
 		}
-	}
-}
-
-func checkOverloadAnswers(t *testing.T, report *OverloadReport) {
-	t.Helper()
-	config := &report.Config
-	end := config.Duration + config.After
-	heavy, light := report.Heavy.Summarize(-config.Before, end), report.Light.Summarize(-config.Before, end)
-	if heavy.FailureCount > 0 || heavy.RefusalP99 > 100*millisecond || light.FailureCount+light.RefusalCount > 0 {
-		t.Errorf("heavy clients: %v; light client: %v; expected only prompt refusals of the heavy ones", heavy, light)
-	}
-	last := report.Heavy.Summarize(end-500*millisecond, end)
-	if last.RefusalCount > 0 || last.P50 > 2*report.Heavy.Summarize(-config.Before, 0).P99 {
-		t.Errorf("at the end: %v; expected the latency from before the overload", last)
 	}
 }
 
