@@ -34,6 +34,10 @@ Seven nodes and the client on a quiet 32-vCPU EPYC VM, three alternating runs. `
 Two rows lose. With 256 operations in flight a loop pauses between its rounds, and now reads nothing meanwhile, which lengthens a closed loop of 512 by about 0.2 ms. Why 512 callers cost more on seven loops was not found.
 The worse p99 came with four loops that were 90% busy, so the generator now opens five for that rate.
 
+With those five, the archive, history turned off and the slow onset, `e983b27` against `ef65440` at 750,000/s had a write p99 of 17.9, 17.5 and 16.0 ms against 14.1, 13.1 and 13.4, and a read p99 of 10.8, 12.7 and 10.6 against 8.5, 7.9 and 7.5.
+The servers took 11.7, 11.2 and 11.2 µs against 10.5, 10.5 and 10.3, and the client 5.8, 5.4 and 5.4 against 8.4, 7.9 and 8.1. **So five clients did not restore the p99.** Their smaller frames may explain the servers' share, which four clients had left at 10.5 to 10.9;
+the old generator against the new nodes would separate that from the other changes, and was not run.
+
 ## What else was tried
 
 Each line adds to the one above it, unless it says otherwise. Runs of 4 s; the first run at saturation had a busy host.

@@ -224,3 +224,14 @@ The limits of 3 and 0.6 are missed under that model, where each stall costs its 
 - With five or seven replicas, a shard without a fast quorum always has too few fast members, so it takes three hops.
 - Three members that stall together for over 120 ms now cost a vote change, where 500 ms were needed. A partition that leaves two members of a shard and three nodes in two zones costs an election when it heals.
 - A node that is down most of the time, and planned reboots beside dead voters.
+
+## On a quiet machine
+
+Three alternating runs of `e983b27` and `ef65440` on a 32-vCPU VM. Write p99.9 of the first second, in ms:
+
+| Case | `ef65440` | `e983b27` |
+|---|---|---|
+| `onset-3-of-9` | 6,390, 4,325, 4,555; healthy from second 8, 6, 6 | 946, 954, 959; healthy from second 2 |
+| `onset-4-of-9` | Not run | 2,556, 2,556, 2,540; healthy from second 4, 5, 5 |
+
+No operation of `e983b27` failed. So the misses of the second case on processes came from the busy machine.
