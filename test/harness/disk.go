@@ -65,6 +65,9 @@ func CorruptFiles(directory, pattern string) error {
 	}
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
+		if errors.Is(err, os.ErrNotExist) {
+			continue // a running node has renamed or deleted it
+		}
 		if errors.Is(err, syscall.EISDIR) {
 			err = CorruptFiles(path, "*")
 			if err == nil {

@@ -59,6 +59,8 @@ type restoringCluster struct {
 	callCount  int
 	// batches has those of the counted calls. The router sends one again if its answer is late.
 	batches map[string]bool
+	// nodes are those of the latest connect. A late copy that reaches an earlier node is executed, and not counted.
+	nodes *routertest.Cluster
 }
 
 func startRestoringCluster(t *testing.T) *restoringCluster {
@@ -67,7 +69,16 @@ func startRestoringCluster(t *testing.T) *restoringCluster {
 	for _, shard := range c.shards {
 		shard.Execute(command.RestoreArguments{Step: command.RestoreBegin, BackupID: 1}.BuildCommand())
 	}
+	c.connect(t)
+	return c
+}
+
+// connect gives the shards new nodes and a new router.
+func (c *restoringCluster) connect(t *testing.T) {
 	nodes := routertest.NewCluster(t, 6, len(c.shards))
+	c.mutex.Lock()
+	c.nodes = nodes
+	c.mutex.Unlock()
 	nodes.SetProtocolVersion(protocol.Latest)
 	for _, node := range nodes.ListNodes() {
 		node.SetScript(func(call *routertest.Call) {
@@ -81,9 +92,11 @@ func startRestoringCluster(t *testing.T) *restoringCluster {
 			result := shard.Execute(request)
 			shard.ArchiveTail(1000)
 			shard.ReloadStore(t)
-			c.callCount++
-			c.batches[string(request.GetRestore().Records)] = true
-			c.editResult(c.callCount, &result)
+			if c.nodes == nodes {
+				c.callCount++
+				c.batches[string(request.GetRestore().Records)] = true
+				c.editResult(c.callCount, &result)
+			}
 			call.Reply(result)
 		})
 	}
@@ -91,7 +104,6 @@ func startRestoringCluster(t *testing.T) *restoringCluster {
 	t.Cleanup(c.Router.Close)
 	_, err := c.Router.LoadMap(t.Context())
 	requireNoError(t, err)
-	return c
 }
 
 // setEditor restarts the count of calls.
@@ -146,6 +158,7 @@ func TestRepeatedRestoreAddsEachArchivedRecordOnce(t *testing.T) {
 	requireNoError(t, b.restoreArchive(t.Context(), c.Cluster))
 	c.expectRecords(t, expected)
 
+	c.connect(t)
 	c.setEditor(func(int, *command.Result) {})
 	requireNoError(t, b.restoreArchive(t.Context(), c.Cluster))
 	c.expectRecords(t, expected)
