@@ -13,6 +13,8 @@ wallet --concurrency 2048
 1KiB --concurrency 1024 --value-size 1024 --keys 50000
 64KiB --concurrency 128 --value-size 65536 --keys 1000
 payments --concurrency 2048 --workload payments --hold-percent 20
+legs-4 --concurrency 2048 --workload payments --legs 4 --asset USD
+legs-16 --concurrency 512 --workload payments --legs 16 --asset USD
 batch-10 --concurrency 512 --write-percent 0 --workload batch-get --batch-size 10
 batch-1000 --concurrency 32 --write-percent 0 --workload batch-get --batch-size 1000
 scan-1000 --concurrency 32 --write-percent 0 --workload scan --batch-size 1000

@@ -2,8 +2,9 @@
 # Runs `wqkv bench` against a temporary seven-node cluster, and adds the CPU time per operation of the
 # servers and of the client, and the servers' peak memory and disk use, to its figures. Needs Linux and jq.
 #
-#   [DEV_FLAGS=...] [AT_SECOND_30='command'] bench/run-local.sh WQKV_BINARY [bench flags]
+#   [DEV_FLAGS=...] [CPUS_PER_NODE=3] [AT_SECOND_30='command'] bench/run-local.sh WQKV_BINARY [bench flags]
 #
+# CPUS_PER_NODE gives each node that many CPUs of its own, from CPU 0, and the generator the rest.
 # AT_SECOND_n runs in the background after second n, with WQKV and WQKV_ENDPOINTS set.
 set -euo pipefail
 export WQKV=$1
@@ -22,6 +23,15 @@ until [ -f "$CLUSTER_FILE" ]; do
   sleep 0.2
 done
 pids=$(jq '.nodes[].pid' "$CLUSTER_FILE")
+
+if [ -n "${CPUS_PER_NODE:-}" ]; then
+  first_cpu=0
+  for pid in $pids; do
+    taskset -acp "$first_cpu-$((first_cpu + CPUS_PER_NODE - 1))" "$pid" >/dev/null
+    first_cpu=$((first_cpu + CPUS_PER_NODE))
+  done
+  taskset -cp "$first_cpu-$(($(nproc --all) - 1))" $$ >/dev/null
+fi
 
 sum_proc_fields() { for pid in $pids; do cat "/proc/$pid/$1" 2>/dev/null || true; done | awk "$2 END {print sum + 0}"; }
 

@@ -54,6 +54,16 @@ func (c *Client) VoidAsync(request VoidRequest, callback func(WriteResult, error
 	c.writeAsync(request.prepareWrite(), callback)
 }
 
+// CreateAccountAsync is the asynchronous CreateAccount; see [Client.GetAsync].
+func (c *Client) CreateAccountAsync(request CreateAccountRequest, callback func(WriteResult, error)) {
+	c.writeAsync(request.prepareWrite(), callback)
+}
+
+// UpdateAccountAsync is the asynchronous UpdateAccount; see [Client.GetAsync].
+func (c *Client) UpdateAccountAsync(request UpdateAccountRequest, callback func(WriteResult, error)) {
+	c.writeAsync(request.prepareWrite(), callback)
+}
+
 // maxNestedCallbacks bounds the stack of a chain of calls that are each refused inside the previous one's callback.
 const maxNestedCallbacks = 1024
 

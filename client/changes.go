@@ -20,11 +20,12 @@ type ChangeKind string
 
 // The kinds from ChangeTransferOut on are the steps of payments.
 const (
-	ChangePut         ChangeKind = "put"
-	ChangeDelete      ChangeKind = "delete"
-	ChangeAdd         ChangeKind = "add"
-	ChangeImport      ChangeKind = "import"
-	ChangeTransferOut ChangeKind = "transfer_out"
+	ChangePut           ChangeKind = "put"
+	ChangeDelete        ChangeKind = "delete"
+	ChangeAdd           ChangeKind = "add"
+	ChangeImport        ChangeKind = "import"
+	ChangeCreateAccount ChangeKind = "create_account"
+	ChangeTransferOut   ChangeKind = "transfer_out"
 	// ChangeTransferIn credits the destination of a transfer or of a capture.
 	ChangeTransferIn ChangeKind = "transfer_in"
 	ChangeHold       ChangeKind = "hold"
@@ -54,12 +55,23 @@ type Change struct {
 	Value []byte
 	// Counterparty is the other key of a payment.
 	Counterparty string
+	// Legs has, for a payment with several, those that name Key. Counterparty is then empty, unless there is only one.
+	Legs []ChangeLeg
 	// RequestID or IdempotencyKey is the write's identity. That of a payment is scoped to its source.
 	RequestID      RequestID
 	IdempotencyKey string
 	Metadata       string
 	// Time is from the clock of the shard's leader. It need not rise with Version.
 	Time time.Time
+}
+
+// ChangeLeg is a leg as one of its two keys sees it.
+type ChangeLeg struct {
+	// LegIndex is the leg's position in its payment, from 0.
+	LegIndex     int
+	Counterparty string
+	// Amount is never negative. Of a capture it is the captured part.
+	Amount int64
 }
 
 func convertChanges(changes []command.Change) []Change {
@@ -83,6 +95,9 @@ func convertChange(change *command.Change) Change {
 		RequestID:      RequestID(change.RequestID),
 		IdempotencyKey: string(change.IdempotencyKey),
 		Metadata:       string(change.Metadata),
+	}
+	for _, leg := range change.Legs {
+		converted.Legs = append(converted.Legs, ChangeLeg{leg.Index, string(leg.Counterparty), leg.Amount})
 	}
 	if converted.Kind != ChangeSnapshot {
 		converted.Time = time.UnixMilli(change.TimeMs)

@@ -50,6 +50,9 @@ type LookupResult struct {
 	Balance int64
 	// ExpiresAt is set for [StateHeld].
 	ExpiresAt time.Time
+	// FailedLegIndex and Refunded are as in [WriteResult].
+	FailedLegIndex int
+	Refunded       bool
 }
 
 // Lookup reads the state of a write. It is linearizable and changes nothing, so a write that it does not find
@@ -69,10 +72,12 @@ func (c *Client) Lookup(ctx context.Context, request LookupRequest) (LookupResul
 	}
 	answer := result.GetLookupAnswer()
 	return LookupResult{
-		State:     State(answer.State.String()),
-		Reason:    Reason(answer.FormatReason()),
-		Version:   answer.Version,
-		Balance:   answer.Balance,
-		ExpiresAt: convertExpiresAt(&result),
+		State:          State(answer.State.String()),
+		Reason:         Reason(answer.FormatReason()),
+		Version:        answer.Version,
+		Balance:        answer.Balance,
+		FailedLegIndex: answer.FailedLeg.GetIndex(),
+		Refunded:       answer.IsRefunded(),
+		ExpiresAt:      convertExpiresAt(&result),
 	}, nil
 }

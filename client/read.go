@@ -16,6 +16,9 @@ type Entry struct {
 	Version uint64
 }
 
+// GetBalance returns Value as a number, and whether it is a balance.
+func (e Entry) GetBalance() (balance int64, isBalance bool) { return command.ParseBalance(e.Value) }
+
 func buildEntry(key string, result *command.Result) Entry {
 	isFound := result.Status == command.StatusOK
 	return Entry{Key: key, Found: isFound, Value: normalizeValue(result.Value, isFound), Version: result.Version}

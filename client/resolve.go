@@ -7,7 +7,8 @@ import (
 )
 
 // Write is a request that [Client.Resolve] can settle: a [PutRequest], [DeleteRequest], [AddRequest], [CaptureRequest],
-// [VoidRequest], [UpdateRequest], or a [TransferRequest], which stands for a Hold if it has a HoldTimeout.
+// [VoidRequest], [CreateAccountRequest], [UpdateAccountRequest], [UpdateRequest], or a [TransferRequest],
+// which stands for a Hold if it has a HoldTimeout.
 type Write interface{ prepareResolve() preparedWrite }
 
 func (r PutRequest) prepareResolve() preparedWrite    { return r.prepareWrite().convertToResolve() }
@@ -18,6 +19,12 @@ func (r TransferRequest) prepareResolve() preparedWrite {
 }
 func (r CaptureRequest) prepareResolve() preparedWrite { return r.prepareWrite().convertToResolve() }
 func (r VoidRequest) prepareResolve() preparedWrite    { return r.prepareWrite().convertToResolve() }
+func (r CreateAccountRequest) prepareResolve() preparedWrite {
+	return r.prepareWrite().convertToResolve()
+}
+func (r UpdateAccountRequest) prepareResolve() preparedWrite {
+	return r.prepareWrite().convertToResolve()
+}
 
 // convertToResolve refuses a write whose request had no identity, since a new one would be reported as canceled.
 func (w preparedWrite) convertToResolve() preparedWrite {
@@ -51,8 +58,10 @@ type ResolveResult struct {
 	Reason  Reason
 	Version uint64
 	Balance int64
-	// ExpiresAt is as in [WriteResult].
-	ExpiresAt time.Time
+	// ExpiresAt, FailedLegIndex and, for a Transfer, Refunded are as in [WriteResult].
+	ExpiresAt      time.Time
+	FailedLegIndex int
+	Refunded       bool
 }
 
 // Resolve settles a write that has failed, or whose result was lost: it returns the first outcome, or cancels the
@@ -74,7 +83,7 @@ func (c *Client) Resolve(ctx context.Context, write Write) (ResolveResult, error
 		return ResolveResult{}, convertError(err)
 	}
 	return ResolveResult{
-		Outcome: Outcome(result.GetResolveOutcome()), Reason: Reason(result.GetRejection()),
-		Version: result.Version, Balance: result.Balance, ExpiresAt: convertExpiresAt(&result),
+		Outcome: Outcome(result.GetResolveOutcome()), Reason: Reason(result.GetRejection()), FailedLegIndex: result.GetFailedLegIndex(),
+		Version: result.Version, Balance: result.Balance, ExpiresAt: convertExpiresAt(&result), Refunded: result.IsRefunded(),
 	}, nil
 }

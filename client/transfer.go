@@ -8,13 +8,31 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 )
 
-// TransferRequest is the request of a Transfer or a Hold. It moves Amount between two different keys, both of which must hold a balance.
-type TransferRequest struct {
+// MaxLegs bounds the legs of one payment.
+const MaxLegs = command.MaxLegs
+
+// Leg moves Amount, which is at least 1, between two different keys of one asset. Both must hold a balance.
+type Leg struct {
 	From, To string
-	// Amount is at least 1.
-	Amount int64
-	// MinBalance is the lowest balance of From allowed afterward.
+	Amount   int64
+}
+
+func (l Leg) convertToCommand() command.Leg {
+	return command.Leg{From: []byte(l.From), To: []byte(l.To), Amount: l.Amount}
+}
+
+// TransferRequest is the request of a Transfer or a Hold. It has either From, To and Amount, or Legs.
+type TransferRequest struct {
+	// From, To and Amount are those of the only [Leg].
+	From, To string
+	Amount   int64
+	// Legs has 1 to MaxLegs elements, which all apply or none. No key both pays and receives. The From of the first
+	// stands for From in every other field and request, and every other payer must be an account.
+	Legs []Leg
+	// MinBalance is the lowest balance of From allowed afterward. For an account it can only tighten the rule.
 	MinBalance int64
+	// HasMinBalance makes a MinBalance of 0 tighten an account's rule, as every other MinBalance does.
+	HasMinBalance bool
 	// HoldTimeout is the time after which a hold expires, at most 366 days.
 	// [Client.Hold] requires it, and [Client.Transfer] refuses it.
 	HoldTimeout time.Duration
@@ -26,13 +44,15 @@ type TransferRequest struct {
 	Metadata    string
 }
 
-// CaptureRequest names a hold by From and by the identity of its Hold. Exactly one of Amount and CaptureAll is required.
+// CaptureRequest names a hold by From and by the identity of its Hold. Exactly one of Amount, LegAmounts and CaptureAll is required.
 type CaptureRequest struct {
 	From           string
 	RequestID      RequestID
 	IdempotencyKey string
-	// Amount is from 1 to the held amount. The rest returns to From.
+	// Amount is for a hold of one leg, from 1 to the held amount. The rest returns to From.
 	Amount *int64
+	// LegAmounts has an amount for each leg of the hold, from 0 to the leg's, and not all 0. The rest returns to each payer.
+	LegAmounts []int64
 	// CaptureAll captures the whole held amount.
 	CaptureAll bool
 	// FirstSentAt goes with IdempotencyKey, and is not after the hold's first send. If it is zero and the shard has forgotten
@@ -52,12 +72,17 @@ type VoidRequest struct {
 	Metadata    string
 }
 
-// The reasons for a rejected Transfer or Capture that concern To, and for a Void after such a Capture.
-// All of the amount has returned to From.
+// The reasons for a rejected Transfer or Capture that concern a payee, and for a Void after such a Capture.
+// Every payer has its money back.
 const (
-	ReasonDestinationNotFound   Reason = "destination_not_found"
-	ReasonDestinationNotANumber Reason = "destination_not_a_number"
-	ReasonDestinationOverflow   Reason = "destination_overflow"
+	ReasonDestinationNotFound        Reason = "destination_not_found"
+	ReasonDestinationNotANumber      Reason = "destination_not_a_number"
+	ReasonDestinationOverflow        Reason = "destination_overflow"
+	ReasonDestinationCreditsBlocked  Reason = "destination_credits_blocked"
+	ReasonDestinationAccountClosed   Reason = "destination_account_closed"
+	ReasonDestinationAboveMaxBalance Reason = "destination_above_max_balance"
+	// ReasonAssetMismatch means that the two keys of a leg have different assets.
+	ReasonAssetMismatch Reason = "asset_mismatch"
 )
 
 // The reasons for a rejected Capture or Void that concern the hold.
@@ -73,11 +98,17 @@ const (
 )
 
 func (r *TransferRequest) prepareTransfer(isHold bool) preparedWrite {
-	write := preparedWrite{Command: command.Command{
-		Kind: command.Transfer, Key: []byte(r.From), Metadata: []byte(r.Metadata),
-		Transfer: command.TransferArguments{Destination: []byte(r.To), Amount: r.Amount, MinBalance: r.MinBalance},
-	}}
+	write := preparedWrite{Command: command.Command{Kind: command.Transfer, Metadata: []byte(r.Metadata)}}
 	write.setIdentity(r.RequestID, r.IdempotencyKey, r.FirstSentAt)
+	var legs []command.Leg
+	for _, leg := range r.Legs {
+		legs = append(legs, leg.convertToCommand())
+	}
+	var minBalance *int64
+	if r.MinBalance != 0 || r.HasMinBalance {
+		minBalance = &r.MinBalance
+	}
+	write.noteError(write.SetPayment(Leg{r.From, r.To, r.Amount}.convertToCommand(), legs, minBalance))
 	if isHold {
 		write.noteError(write.SetHoldTimeout(r.HoldTimeout))
 	} else if r.HoldTimeout != 0 {
@@ -91,7 +122,7 @@ func (r *CaptureRequest) prepareWrite() preparedWrite {
 		Kind: command.Capture, Key: []byte(r.From), Metadata: []byte(r.Metadata),
 	}}
 	write.setIdentity(r.RequestID, r.IdempotencyKey, r.FirstSentAt)
-	write.noteError(write.SetCaptureAmount(r.Amount, r.CaptureAll))
+	write.noteError(write.SetCapturedAmounts(r.Amount, r.LegAmounts, r.CaptureAll))
 	return write
 }
 
@@ -103,15 +134,15 @@ func (r *VoidRequest) prepareWrite() preparedWrite {
 	return write
 }
 
-// Transfer moves an amount, all or nothing and exactly once, and returns when that is final. It takes no
-// lock: a reader can see the debit before the credit, and a debit that is later refunded. The cluster
+// Transfer moves the amounts of its legs, all or nothing and exactly once, and returns when that is final. It takes no
+// lock: a reader can see one key's change before another's. The cluster
 // finishes a transfer whether or not its caller waits. The result's Balance is that of From.
 func (c *Client) Transfer(ctx context.Context, request TransferRequest) (WriteResult, error) {
 	return c.write(ctx, request.prepareTransfer(false))
 }
 
-// Hold debits From and keeps the amount until a Capture, a Void, or HoldTimeout, which must be positive.
-// Only the Capture checks To.
+// Hold debits the payers and keeps the amounts until a Capture, a Void, or HoldTimeout, which must be positive.
+// Only the Capture checks the payees and the assets.
 func (c *Client) Hold(ctx context.Context, request TransferRequest) (WriteResult, error) {
 	return c.write(ctx, request.prepareTransfer(true))
 }

@@ -26,6 +26,7 @@ type updateQueue struct{ calls []*updateCall }
 // updateCall is one caller of Update.
 type updateCall struct {
 	key      string
+	metadata string
 	update   UpdateFunc
 	deadline time.Time
 	done     chan struct{}
@@ -57,12 +58,18 @@ func (p updatePanic) Error() string { return fmt.Sprint("the update function pan
 // repeat the Update only if the outcome is rejected or canceled. With any other
 // error the change is never applied.
 func (c *Client) Update(ctx context.Context, key string, update UpdateFunc) (Entry, error) {
+	return c.UpdateWithMetadata(ctx, key, "", update)
+}
+
+// UpdateWithMetadata is [Client.Update] with up to MaxMetadataBytes of UTF-8 for the history.
+// A write has one metadata, so only consecutive calls with the same are merged.
+func (c *Client) UpdateWithMetadata(ctx context.Context, key, metadata string, update UpdateFunc) (Entry, error) {
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, c.timeout)
 		defer cancel()
 	}
-	call := &updateCall{key: key, update: update, done: make(chan struct{})}
+	call := &updateCall{key: key, metadata: metadata, update: update, done: make(chan struct{})}
 	call.deadline, _ = ctx.Deadline()
 	if ctx.Err() == nil {
 		if err := c.enqueueUpdate(key, call); err != nil {

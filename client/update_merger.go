@@ -40,7 +40,9 @@ type updateMerger struct {
 	client *Client
 	key    string
 	queue  *updateQueue
-	batch  []*updateCall
+	// The calls of batch all have metadata.
+	batch    []*updateCall
+	metadata string
 
 	// base is the state that the next write expects. isRejectionBase means that the last rejection returned it.
 	base            Entry
@@ -85,12 +87,19 @@ func (m *updateMerger) commitBatches() {
 	}
 }
 
-// collectBatch adds the queued calls to the unfinished ones. If there are none, it retires the queue.
+// collectBatch adds the queued calls to the unfinished ones, up to the first with other metadata.
+// If there are none, it retires the queue.
 func (m *updateMerger) collectBatch() bool {
 	m.removeFinished()
 	m.client.updateMutex.Lock()
 	defer m.client.updateMutex.Unlock()
-	count := min(len(m.queue.calls), maxQueuedUpdates-len(m.batch))
+	if len(m.batch) == 0 && len(m.queue.calls) > 0 {
+		m.metadata = m.queue.calls[0].metadata
+	}
+	count := 0
+	for count < min(len(m.queue.calls), maxQueuedUpdates-len(m.batch)) && m.queue.calls[count].metadata == m.metadata {
+		count++
+	}
 	m.batch = append(m.batch, m.queue.calls[:count]...)
 	m.queue.calls = slices.Delete(m.queue.calls, 0, count)
 	if len(m.batch) == 0 {
@@ -147,7 +156,7 @@ func (m *updateMerger) readBase(step command.TurnStep) (isBusy, isRead bool) {
 func (m *updateMerger) commitChanges() bool {
 	request := command.Command{
 		Kind: command.Put, Key: []byte(m.key), RequestID: command.RequestID(m.client.NewRequestID()),
-		Condition: command.Condition{ExpectedVersion: m.base.Version},
+		Condition: command.Condition{ExpectedVersion: m.base.Version}, Metadata: []byte(m.metadata),
 	}
 	request.SetBase(m.base.Value, m.base.Found)
 	var hasChange bool
@@ -230,6 +239,11 @@ func (m *updateMerger) handleOutcome(result WriteResult) {
 	if result.Applied {
 		m.evaluationHalvingCount = max(m.evaluationHalvingCount-1, 0)
 		m.finishBatch(result.Version)
+		return
+	}
+	if result.Reason == ReasonIsAccount {
+		m.clearPending()
+		m.failBatch(&Error{Class: ErrInvalidArgument, Reason: string(ReasonIsAccount), Message: "the key is an account, whose balance only a payment changes"})
 		return
 	}
 	m.evaluationHalvingCount = min(m.evaluationHalvingCount+1, maxEvaluationHalvings)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -298,5 +299,37 @@ func BenchmarkHotKeyUpdate(b *testing.B) {
 			b.ReportMetric(float64(slices.Min(counts))/duration.Seconds(), "slowest-client/s")
 			b.ReportMetric(maxLatency.Seconds()*1000, "max-ms")
 		})
+	}
+}
+
+func TestUpdatesShareOnlyAWriteWithTheirMetadata(t *testing.T) {
+	cluster := routertest.NewCluster(t, 7, 16)
+	var metadataByVersion sync.Map
+	cluster.ListReplicas(testKey)[0].SetScript(func(call *routertest.Call) {
+		result := call.Execute()
+		var request command.Command
+		if request.Decode(call.Request.Body) == nil && request.Kind == command.Put && result.Status == command.StatusOK {
+			metadataByVersion.Store(result.Version, string(request.Metadata))
+		}
+		call.Reply(result)
+	})
+	c := openClient(t, cluster)
+	const callerCount = 60
+	var callers sync.WaitGroup
+	for index := range callerCount {
+		callers.Go(func() {
+			expected := strings.Repeat("x", index%3)
+			entry, err := c.UpdateWithMetadata(t.Context(), testKey, expected, increment)
+			if actual, _ := metadataByVersion.Load(entry.Version); err != nil || actual != expected {
+				t.Errorf("the write has the metadata %q and the error %v, expected %q", actual, err, expected)
+			}
+		})
+	}
+	callers.Wait()
+	if _, err := c.UpdateWithMetadata(t.Context(), testKey, "\xff", increment); !errors.Is(err, client.ErrInvalidArgument) {
+		t.Errorf("malformed metadata returned %v, expected ErrInvalidArgument", err)
+	}
+	if entry, err := c.Get(t.Context(), testKey); err != nil || string(entry.Value) != strconv.Itoa(callerCount) {
+		t.Errorf("the key is %q with the error %v, expected %d", entry.Value, err, callerCount)
 	}
 }

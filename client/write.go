@@ -88,7 +88,13 @@ type WriteResult struct {
 	Applied bool
 	// Reason is empty if Applied is true.
 	Reason Reason
+	// FailedLegIndex is the first leg, from 0, that names the key which Reason concerns. It is otherwise 0.
+	FailedLegIndex int
+	// Refunded means that a Transfer debited the plain key From before To rejected it. From has its money back, at Version.
+	// Any other rejection of a Transfer has changed no version.
+	Refunded bool
 	// Version is the version that the write created, or else the key's current version.
+	// After a CreateAccount or an UpdateAccount it is [Account].RulesVersion.
 	Version uint64
 	// Value is the current value after a Put that was not applied. A repeat of
 	// that Put returns the Value and Version at the time of the repeat.
@@ -153,8 +159,8 @@ func buildWriteResult(result *command.Result, kind command.Kind, id command.Requ
 	reason := Reason(result.GetRejection())
 	hasValue := kind == command.Put && reason == ReasonVersionMismatch && result.Version != 0
 	return WriteResult{
-		ExpiresAt: convertExpiresAt(result),
-		Applied:   result.Status == command.StatusOK, Reason: reason,
+		ExpiresAt: convertExpiresAt(result), FailedLegIndex: result.GetFailedLegIndex(), Refunded: kind == command.Transfer && result.IsRefunded(),
+		Applied: result.Status == command.StatusOK, Reason: reason,
 		Version: result.Version, Value: normalizeValue(result.Value, hasValue), Balance: result.Balance, RequestID: RequestID(id),
 	}
 }

@@ -108,6 +108,17 @@ groups:
           summary: "The disk of {{ $labels.instance }} is full in {{ $value | printf \"%.1f\" }} days."
           runbook: docs/runbook.md#disk-filling
 
+      # A cluster in one zone is exempt. The delay covers the restart of a node.
+      - alert: WqkvZoneLossStopsShards
+        expr: |
+          sum by (job, needed_zone) (wqkv_shards_needing_zone) > 0
+          and on (job) count by (job) (count by (job, needed_zone) (wqkv_shards_needing_zone)) > 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of zone {{ $labels.needed_zone }} would stop {{ $value }} shards of {{ $labels.job }}."
+          runbook: docs/runbook.md#critical-zone
+
       - alert: WqkvScrapeFailing
         expr: up{job=~"wqkv.*"} == 0
         for: 2m
@@ -214,6 +225,15 @@ groups:
         annotations:
           summary: "A node of {{ $labels.job }} cannot load its deny list, or has fewer names than another."
           runbook: docs/runbook.md#leaked-credential
+
+      # A caller can use the node whose grants allow the most.
+      - alert: WqkvGrantsInconsistent
+        expr: max by (job) (wqkv_grants_invalid) == 1 or max by (job) (wqkv_grants_checksum) > min by (job) (wqkv_grants_checksum)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A node of {{ $labels.job }} cannot load its grants, or has other grants than another."
+          runbook: docs/security.md#grants
 
       - alert: WqkvCertificateExpiring
         expr: wqkv_certificate_expiry_timestamp_seconds - time() < 21 * 86400

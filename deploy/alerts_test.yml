@@ -109,3 +109,26 @@ tests:
           - {labels: '{alertname="WqkvArchiveFileUnavailable"}', value: 1}
           - {labels: '{alertname="WqkvArchiveLacksCopies"}', value: 1}
           - {labels: '{alertname="WqkvShardsRefuseData"}', value: 1}
+
+  - name: uneven zones, even zones and a single zone
+    interval: 1m
+    input_series:
+      - {series: 'wqkv_shards_needing_zone{job="uneven",instance="1",needed_zone="a"}', values: 9x30}
+      - {series: 'wqkv_shards_needing_zone{job="uneven",instance="1",needed_zone="b"}', values: 0x30}
+      - {series: 'wqkv_shards_needing_zone{job="even",instance="2",needed_zone="a"}', values: 0x30}
+      - {series: 'wqkv_shards_needing_zone{job="even",instance="2",needed_zone="b"}', values: 0x30}
+      - {series: 'wqkv_shards_needing_zone{job="single",instance="3",needed_zone="a"}', values: 9x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 10m, exp_samples: []}
+      - expr: count by (job, needed_zone) (ALERTS{alertname="WqkvZoneLossStopsShards", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{job="uneven",needed_zone="a"}', value: 1}]
+
+  - name: a node without the grants of the others
+    interval: 1m
+    input_series:
+      - {series: 'wqkv_grants_checksum{job="wqkv",instance="1"}', values: 77x20}
+      - {series: 'wqkv_grants_checksum{job="wqkv",instance="2"}', values: 77x9 0x10}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 9m, exp_samples: []}
+      - {expr: *firing, eval_time: 18m, exp_samples: [{labels: '{alertname="WqkvGrantsInconsistent"}', value: 1}]}

@@ -76,6 +76,10 @@ One source shard, so one batch in flight; five nodes with 256 MiB each and the c
 The full backup of the larger archive took 1.8 s and 58 MiB. A year's cluster has 32 billion outcomes, which is 92 CPU hours on the nodes at that cost, and more with its higher write amplification:
 **hours, during which it serves nobody.** If that must fall, attach the files when the shard count is unchanged.
 
+That rate was one batch of 64 KiB per commit, whatever the number of new shards, since the stream waited for each. It now has eight in flight. The hash chain already made a batch that overtakes another harmless:
+the shard ignores it, and the stream repeats the pending ones in order before it sends more. Three alternating restores of 1.4 million outcomes, with six nodes and the command on four busy CPUs,
+took 5.0, 7.7 and 9.6 s before, and 3.5, 5.1 and 5.1 s after. A quiet machine was not measured.
+
 A restored record keeps its time as a lower bound, and its Freeze raises it. So a finite retention starts again.
 
 ## The commands of `ef65440`
@@ -87,4 +91,10 @@ One case refuses too much: an unsettled transfer may already be credited, so tha
 
 ## Not solved
 
-A repeated `import --create-absent` can still recreate a key that its first run did not reach and that a client has deleted. The archive does not help: its files are sorted by identity, and a delete with a request ID leaves no record there.
+This was [solved later](import.md#deletions-during-a-run), without the archive. A repeated `import --create-absent` could still recreate a key that its first run did not reach and that a client has deleted. The archive does not help: its files are sorted by identity, and a delete with a request ID leaves no record there.
+
+## Downloads at a time
+
+A backup downloaded four shards or files at a time, whatever the cluster's size. A rehearsal with 30 nodes and 2,400 shards on a busy machine showed the effect: each small file costs a round trip and a flush,
+and a third of the shards' files had arrived when the cluster stopped, 40 s later. With 300 nodes, each would have been idle for 99% of the backup.
+The limit is now one download per four nodes, from 4 to 64. Clusters of up to 19 nodes are unchanged. [The run on 300 machines](where-the-time-goes.md#the-third-runs-question) has the result.

@@ -80,6 +80,9 @@ The first six steps were an open loop at 179,000/s, and the sixth crossed the sh
 At full size, `memory --fill-seconds 110` stayed within its share of 48 MiB, with 3 s withheld and no failure. At 4.2, 8.4, 12.6, 16.8 and 21.0 million keys the heap was 20.7, 29.1, 37.6, 47.4 and 54.6 MiB:
 **2.51** bytes, which these five samples cannot tell from the aim of 2.5. The write p99 of those steps, at 200,000/s, was 18, 14, 12, 37 and 17.
 
+A later run on four busy CPUs, `memory --scale 0.6 --rate 70000`, had 18.4, 22.4, 25.0, 35.0 and 37.9 MiB at 2.6 to 12.7 million keys: 2.49 bytes, with the same uncertainty. One overloaded step refused 7,266 writes.
+The filters themselves took 2.31 bytes per key in a run of `cold`, so the slopes' excess is probably the tails' and the descriptors'.
+
 ## A month
 
 `month --scale 0.1` has 607,000 keyed writes in 160 s. The two retentions ran at once on 16 CPUs each, 4 s withheld. Cells are means per node, every three days. No write failed.
@@ -97,6 +100,93 @@ At full size, `memory --fill-seconds 110` stayed within its share of 48 MiB, wit
 
 A key takes 47.5 bytes on each replica. The level count of files under the unlimited retention comes from the scale: merged files have a maximum size, so a real node gains one for every 16 MiB.
 
+## Reads and probes during merges
+
+Four causes were found later. Each of the first three has a test that fails without its fix.
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| No tier was merged while the young runs became an old one, as guessed above | The policy's model, with merges five times as fast as the tails: up to 449 probes per lookup | Tiers go first. At most 80 |
+| The policy counted 2.3 bytes per record, and the cache 3 plus 384 per file | The model, with tails of 1 KiB: up to 11 reads | Both use `BoundFilterBytes`. At most 4 |
+| From an `AddFile` until its filter was loaded, each write read the file | 1.3% of the checks of a busy cluster, and 160 requests to peers per second for a healthy hot shard | The job that saves the leader's copy also reads the filter, and the `AddFile` waits up to 40 ms for that copy |
+| Merges that cannot keep up | A closed loop with tails of 1 KiB, files of 16 KiB and 64 KiB of filters, on four busy CPUs: 10.4 reads per write before those fixes, and 9.6 after | **None** |
+
+The wrong guess was that the second cause explained the fourth. A step of a merge takes several flushes whatever its size, so files of 16 KiB bound the merges far below that load. The reads then slow the writes, and none failed.
+So four reads are the bound only while merges keep up. Freezing larger tails during a backlog would reduce the reads, and was not built.
+
+`cold --key-count 2000000 --seconds 5` after these fixes and other work on the event loop, with under 1 s withheld:
+
+| Filters | p50 | p99 | Server cores | Reads per `Add` |
+|---|---|---|---|---|
+| All | 2.0; 2.0; 2.1 | 3.3; 3.3; 3.5 | 2.32; 2.33; 2.38 | 0 |
+| A share for a tenth | 2.9; 2.9; 2.9 | 4.6; 4.5; 7.2 | 2.95; 2.98; 3.16 | 3.0 |
+
+The ratio of the medians is 1.40, and that of the worst runs 2.05. The runs were too short to include many merges. With all filters, the closed loop that filled the key reached 187,000 to 194,000 `Add`s per second.
+
+## The rate of merges
+
+A node now fetches merged files at 64 MiB/s at most, and a merge waits for a write quorum of copies. That keeps the merges of many leaders below the throughput limit of a cloud disk; its effect on latency was not measured.
+A lower rate would fall behind a hot key, whose 7 MB/s of outcomes are rewritten about five times.
+
+## `cannot save an archive file`
+
+A run on 300 machines kept the cause: `its source has the SHA-256 ...`, with different hashes for one file, and equal ones at two receivers. That fits prefixes of the file.
+A sender opens the file for each chunk, so one that a merge supersedes during the transfer ends early, and the receiver had hashed what it got. A test reproduces it. The other lines were connections that had been cut.
+No copy was at risk: a node that is told of damage verifies its copy first. The receiver now names the early end, and logs no warning for a failure of its source.
+
+## At full size
+
+Two runs of `hot-key`, with 3,072 `Add`s in flight. I expected that to raise the rate of 1,024, and it did not: both reach about 190,000/s, so the round trip was not the limit. The commit that raised it says otherwise, and is wrong.
+A run on this machine has 15 minutes. The first, on the disk, therefore ended at 90.5 million, with 43 s withheld. The second, of `1fe7b494`, had its data on a `tmpfs` and 8 threads per node, and the four cases below ran beside it, with 14 s withheld.
+
+| Tenth | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Disk: closed loop, thousand/s | 199 | 179 | 190 | 157 | 163 | 175 | 121 | 102 | 80 | 55 |
+| Disk: p99 at 10,000/s, over 5 s | 6.5 | 15.0 | 3.8 | 7.6 | 4.1 | 9.2 | 9.7 | 5.9 | 7.4 | 11.0 |
+| Disk: reads per `Add` | 0 | 0 | 0 | 0 | 0 | 0.06 | 0.35 | 0.64 | 0.98 | 1.25 |
+| `tmpfs`: closed loop, thousand/s | 179 | 215 | 186 | 147 | 158 | 160 | 138 | 120 | 127 | 99 |
+| `tmpfs`: p99 at 10,000/s, over 3 s | 22.5 | 3.1 | 5.6 | 10.0 | 20.6 | 3.3 | 20.2 | 6.5 | 14.0 | 9.7 |
+
+| | `Add`s | Failed | Peak RSS, MiB | Files | Restart of all nodes | `node replace` | Resends with their first outcome |
+|---|---|---|---|---|---|---|---|
+| Disk | 90,477,390 | 0 | 324 | 587, of 4,443 MiB | 2.7 s | 63 s, no join canceled | 10,512 of 10,512 |
+| `tmpfs` | 100,441,331 | 0 | 354 | 622, of 4,827 MiB | 2.6 s | 78 s, no join canceled | 10,296 of 10,296 |
+
+The fall to 47,000/s during large merges is gone. **The last p99 is 1.69 times the first on the disk, against an aim of 1.5.** The second run's 0.43 is no success: adjacent tenths differ by up to seven times, also without any read.
+Each probe directly follows a closed loop at 5 to 20 times its rate, so it probably measures whether that loop has left a merge running. That was not tested. The median is steadier, and rose from 2.2 to 3.9 on the disk.
+
+| Case, beside the second run | Result |
+|---|---|
+| `cpu --seconds 12` | 38.2, 38.1 and 37.8 µs against `ef65440`'s 39.9, 38.5 and 40.5 |
+| `cold --key-count 2000000 --seconds 10` | p99 12.1, 11.1 and 13.1 against 9.6, 9.9 and 9.3, on 2.7, 2.6 and 3.1 cores against 2.3, 2.3 and 2.1, with 2.7 to 3.1 reads per `Add`. The ratio of 1.26 is flattered by the baseline, which is three times that of an idle machine |
+| `month --scale 0.3`: live heap, MiB | 21.9 24.0 24.4 23.8 24.3 24.7 24.8 24.0 24.7 26.4 |
+| Its files | 79 115 148 173 191 233 249 274 292 336 |
+| Its write p99 | 10.4 10.2 12.4 11.6 11.8 13.4 11.8 11.1 11.6 12.8 |
+
+An earlier attempt at `cold` with 4 million keys, with 399 s withheld, filled its key at 25,000/s and reached its timeout without a result.
+
+### Why the count of files stays linear
+
+The runs are bounded, and so are the reads, but a run of *n* bytes has *n* / 16 MiB files. A logarithmic count needs files that grow with their run, to gigabytes. A file is the unit of three other bounds:
+its builder has it in memory about four times, its filter is built from all its hashes at once, and a merge needs no free space beyond a few files. So larger files need a streaming builder, a filter for each part of a file,
+and copies that resume. That was not built. The linear cost is a descriptor of 66 bytes and a directory entry per file, or 66,000 files and 4 MB of descriptors per TB.
+
+### Memory, again
+
+| Run | Bytes per key and replica |
+|---|---|
+| `memory --fill-seconds 100`: four samples up to 16.8 million keys, 113 s withheld | 2.63 |
+| `memory --scale 0.5 --rate 70000` on four busy CPUs, now with 24 steps. 4,345 writes were refused | 2.75 with a standard error of 0.10. Beyond the share, -1.9 with one of 1.6 |
+| Four samples from 1.2 to 5.6 million keys, with heap profiles | 2.02 for the heap, and 2.35 for `wqkv_archive_filter_bytes` |
+
+Between the first and the last of those profiles, the filters' allocations grew by 65 MB on seven nodes, and no other site by more than 2.1 MB. The tails and the buffers of files shrank by 26 MB.
+So the filters are the only cost per key that was found, and the slope of the heap depends on where the tails are at its ends. **That slope is above the aim of 2.5 in four runs of six.**
+
+### The tails of 1,024 shards
+
+No test had that many shards over their budget. `tails --rate 12000 --seconds 120`, once, on four busy CPUs: the largest node's tails reached 33.1 MiB after about 25 s, and then stayed at most 33.3, against a budget of 32.
+None of the 1.44 million writes failed, and all 11,430 resends got their first outcome. The peak RSS was 194 MiB, with 3,201 files.
+
 ## Not changed
 
-Merges have no limit on their rate. The scrub pauses 10 s between passes and reads at most 5 MiB/s, as for the other files, so it reads a small archive again and again.
+The scrub pauses 10 s between passes and reads at most 5 MiB/s, as for the other files, so it reads a small archive again and again.

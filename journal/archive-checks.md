@@ -1,6 +1,6 @@
 # How a leader checks a write against the archive
 
-**State.** `internal/core/lookup` has the filters and the reads, and `shard/check.go` joins them to the write path. [The protocol](../docs/protocol.md#checked-writes) has the rules and bounds.
+**State.** `internal/core/lookup` has the filters and the reads, and `shard/check.go` joins them to the write path. [The protocol](../docs/archive.md#checked-writes) has the rules and bounds.
 All times below are from a machine of 32 virtual CPUs (Xeon, 2.8 GHz) at a load of 70 to 145, on three of them. They compare designs, and do not show that a target is met.
 
 ## The problem

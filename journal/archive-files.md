@@ -56,7 +56,7 @@ a run 5 that has grown. Named by their first and last tail, the runs no longer m
 
 ## Which runs are merged
 
-A *run* is a set of files with disjoint hashes, and a lookup visits one file of each. *Young* runs have their filters in memory, and are merged 16 at a time. Once they have `MaxYoungRecords` together,
+A *run* is a set of files with disjoint hashes, and a lookup visits one file of each. *Young* runs have their filters in memory, and are merged 16 at a time. Once their filters have `MaxYoungFilterBytes` together,
 they join the newest *old* run. There are three old runs, and a fourth while those are merged with each other, which can take hours. `merge_policy.go` derives the sizes at which they are.
 
 `BenchmarkMergePolicy` runs the real policy and catalog on descriptors, with tails of 24,000 outcomes, and merges that may write 100 times as fast as tails arrive. An ordinary shard has 62.5 writes/s at the peak,

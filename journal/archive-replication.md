@@ -1,6 +1,6 @@
 # How archive files reach the replicas
 
-**State.** Built in `internal/core/filesync`. The rules are in [protocol.md](../docs/protocol.md#archive-files). The options below were compared by argument and by scripted schedules, not by timing, unless a number says otherwise.
+**State.** Built in `internal/core/filesync`. The rules are in [archive.md](../docs/archive.md#archive-files). The options below were compared by argument and by scripted schedules, not by timing, unless a number says otherwise.
 
 ## The problem
 

@@ -50,7 +50,20 @@ Each line adds to the one above it, unless it says otherwise. Runs of 4 s; the f
 | The pause is a raw system call | 4.3, 4.1, 3.8 | 4.3, 4.4, 4.3 | No: it keeps the program's goroutines off that core |
 | Instead, the loop is locked to its thread | 3.9, 3.7, 3.7 | 4.3, 4.3, 4.6 | No: each wake-up of an idle client would change threads |
 
+## Prefetching
+
+In three profiles at saturation, system calls took 10 to 12%, and clock reads 3 to 4%. About 30% was in functions whose first load is an operation's slot, body or route, or the generator's operation: 2,048 operations per loop exceed a core's L2 cache.
+The router now prefetches the operation of the response after next and keeps its kind beside it, and the generator prefetches its own operation at once. Three alternating runs of 4 s, with history on:
+
+| `wallet`, 16,384 in flight | Client µs before | After | Million/s before | After |
+|---|---|---|---|---|
+| Request IDs | 5.22 (busy host), 4.80, 4.65 | 4.44, 4.21, 4.31 | 1.19, 1.46, 1.56 | 1.58, 1.64, 1.64 |
+| Idempotency keys, under the profiler | 6.05 (busy host), 5.18, 5.29 | 5.24, 5.09, 4.75 | 1.16, 1.49, 1.44 | 1.36, 1.35, 1.52 |
+
+That is a tenth, where the earlier attempt on one loop had gained a fifth. `handleResponse` and the body's first byte fell from 12% to 4%, and prefetching takes 5%.
+
 ## The target is missed
 
-In three profiles at saturation, system calls take 10 to 12%, and clock reads 3 to 4%. About 30% is in functions whose first load is an operation's slot, body or route, or the generator's operation: 2,048 operations per loop exceed a core's L2 cache.
-The rest is flat. Prefetching those gained a fifth to a quarter on one loop in the earlier attempt, and is the next step; with the last variant above, that would give about 3 µs. A smaller `operation`, whose eight attempts are inline, would need no assembly.
+The profile is now flat: no function has over 4.6%. `Submit`, `releaseOperation`, `advance` and `allocateOperation` have 14% together, and the generator's `begin` and `handleResult` 9%. Their callback reaches the generator's operation through
+a closure, which the router cannot prefetch. The remaining known gain, a loop that is locked to its thread, is a tenth and costs idle clients latency. So 3 µs needs a smaller operation and fewer locks per operation, not one more change.
+At the real load it would not matter: the generators of [300 machines](where-the-time-goes.md) spent 13% of their CPU in programs and 47% in the kernel.

@@ -24,6 +24,9 @@ which is a 50th if all shards peak at once. A reserve that is too small only pau
 A first idea was to let merges use half of `min-free-disk`. That is 128 MiB by default, less than one shard can need, and [the checkpoint reserve](k82-disk-limit.md) already counts on it.
 The price of the reserve is paid by tiny disks: one of 160 MiB with a `min-free-disk` of 32 MiB stopped at an archive of 45 MiB.
 
+**No free byte.** Another program can take `min-free-disk` too. The log has spare segments, so `settings set` committed; but a node uses no map that it has not saved, so the command failed and the setting had no effect there.
+Reporting success would have hidden that the shorter retention freed nothing. Each node now allocates about 1 MiB in an unnamed file, and releases it for a map that does not fit.
+
 ## Which shard is refused
 
 A shard's *excess* is its size beyond twice the median of the node's data shards. So equal shards are never refused alone, and neither is the only one.
@@ -54,6 +57,9 @@ With every save failing on nodes of 256 MiB, the hot shard stopped at 8 MiB, the
 
 The window is a day, because the load has that period, in 144 samples. It is lost at a restart; storing it would have added a file to a directory whose every file has a recovery rule.
 So a restart at night gives too many days until the next peak. The status warning and the alert wait for an hour of data, since an import looks like a disk that fills within hours.
+
+**History stops growing.** With 30 days of it by default, a forecast without expiry would warn in the first month of every cluster whose disks are right. The forecast therefore ends that growth at the files added per day times the retention.
+The net growth times the retention would be wrong: after a doubling of a steady load it equals the present size, and predicts no growth.
 
 The metric is in seconds, because Prometheus' linter refuses days.
 

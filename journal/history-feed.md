@@ -29,6 +29,29 @@ The indexes are only hints. A shard that no node has reported for 150 ms is read
 Each shard's limit now follows its last page, from 2 KiB, so the same 2 MiB hold 1,024 reads. Two runs then had 75 and 73 ms at p50, and 214 and 164 ms at p99, at a lower load of the machine.
 A page is also strictly within its limit now. Otherwise 1,024 pages could each end with a value of 64 KiB.
 
+## The window at 2,400 shards
+
+**Problem.** On [300 machines](where-the-time-goes.md#the-third-table) the delay was 0.2 s at p99 for 35 s, and then 4 to 11 s for the rest of the run. The consumer missed nothing.
+
+**Cause.** A record that has moved to a file needs a page of 256 KiB, so 2 MiB held eight such reads, and the small reads waited behind them. The shards fill their tails at about the same time.
+Once the consumer was late, every shard's page overflowed and grew too, although it held a few kilobytes. Eight reads per round trip of 25 ms visit 2,400 shards in 7.5 s.
+The tails of that run were a 32nd of the default, but a consumer that pauses for ten seconds should reach the same state.
+
+| Option | Verdict |
+|---|---|
+| A larger window for every `Watch` | A gateway's bound is its number of streams times the window, so it would serve a sixteenth as many |
+| Small pages from files | A pass over a file costs the same however little it keeps, so a catch-up would pay it many times. Not built |
+| **16 KiB per shard, from one pool of 32 MiB per router** | Chosen. Up to 128 shards nothing changes. A page without a change also grows to the largest size at once, which saves a round trip |
+
+One machine shows it: seven nodes with 2,400 shards, 10 ms of delay each and tails of 4 KiB, at 40,000 writes/s. The old and the new consumer ran side by side for 42 s, once, on a busy machine.
+
+| Consumer | Changes received | Delay p50 / p99 / max, ms |
+|---|---|---|
+| Before | 441,646 | 2,429 / 30,095 / 37,983 |
+| After | 1,663,963 | 154 / 407 / 715 |
+
+At half of that rate both kept up, at a p99 of 310 and 274 ms. The fix has not run on 300 machines, so that the lag there had this cause is inferred from its start and its size.
+
 ## The cursor
 
 It has a position and a running sum of record checksums for each shard. A position alone fails after a rollback, which gives the same positions to other records;

@@ -1,7 +1,7 @@
 # History files
 
-**State.** Built in `internal/core/historyfile`, and replicated by `internal/core/filesync`. The rules are in [protocol.md](../docs/protocol.md#history-files).
-All timings are from a machine with 3 to 10 runnable threads per core, so only sizes, counts and shares of a profile are reliable.
+**State.** Built in `internal/core/historyfile`, and replicated by `internal/core/filesync`. The rules are in [archive.md](../docs/archive.md#history-files).
+[history-at-speed.md](history-at-speed.md) has the later runs on a quiet machine, and a simpler merge policy. All timings here are from a machine with 3 to 10 runnable threads per core, so only sizes, counts and shares of a profile are reliable.
 
 ## The problem
 

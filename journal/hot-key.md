@@ -51,6 +51,6 @@ Cells are the p99 of the hot key and of the other writes in ms, in the worst of 
 | The first second of the pauses | 197 / 106 | The same | The same |
 | Five seconds from the delay | 694 / 242 | 690 / 242 | 412 / 183 |
 
-**The target of 1.3 times is missed at each onset.** The fault is aimed at this key's leader, so all its writes wait for the takeover, and only a ninth of the others. The stall timeout of a busy node is 50 to 100 ms.
+**In this cell the target of 1.3 times is missed at each onset,** though [not on a quiet machine](slow-onset.md#the-hot-key-at-an-onset). The fault is aimed at this key's leader, so all its writes wait for the takeover, and only a ninth of the others. The stall timeout of a busy node is 50 to 100 ms.
 In about half of the seeds the 2-core successor of the delayed leader is then late under its backlog, and is replaced too. That is not fixed, and nothing was measured on machines.
 With three 4-core nodes the first two rows were 34 / 46 and 45 / 59 before the changes.

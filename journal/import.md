@@ -94,3 +94,19 @@ A file in that order has the same bytes as the export of a cluster with those ke
 | Check exports like other files | Refuses real exports, such as one with a date among balances |
 | A checksum in new exports | Changes a format that other programs read, and released exports still have none |
 | Both formats need the hash order, a match lowers a doubt to a note, and a named total at either end is refused | Chosen. A real export is refused only if such a key has exactly the sum of the others and the lowest or highest hash |
+
+## Deletions during a run
+
+A key got its flag only when the run reached its row. So a client could delete an existing key while the run was interrupted, or merely slow, and `--create-absent` gave it the file's balance again.
+This was found by reading, and `TestRepeatOfInterruptedImportCreatesNoDeletedKey` reproduces it.
+
+| Option | Verdict |
+|---|---|
+| An idempotency key for each row, now that those are kept without limit | The row that matters was never sent, so it has no outcome. It would also cost a record for each of 40 million rows |
+| Flag all of the file's keys in a first pass | That pass can be interrupted too |
+| Record the version of the last deletion without a tombstone, and refuse missing keys if it follows the run's start | Safe, but one deleted session key makes the import impossible to finish safely |
+| A tombstone for every deletion, always | Short-lived keys would fill the memory |
+| **A tombstone for every deletion while a run is unfinished** | Chosen |
+
+An abandoned run must not cost memory for good, so a shard adds at most 65,536 such tombstones (1.2 MB) after a run begins. It then forgets the run, which gives the third option's refusal.
+A row names its run's start version, so forgetting is the safe direction everywhere: a backup need not carry the state, and a delayed row of a replaced run is refused.

@@ -41,3 +41,9 @@ It was reverted, because it harms every cluster and the bug only delays money du
 A next attempt must keep three findings of that one. A `Void` overtakes a `Capture` that waits for a probe. A probe's result is dropped if its source shard has left the node.
 Routed like a read, the probe avoids a slow leader and is redirected, so one of five transfers timed out at 800 ms.
 Neither a `Scan` nor a `Credit` of 0 can replace the new request: a shard that can elect no leader answers the first, and earlier releases apply the second.
+
+## The promise is withdrawn
+
+A destination can fail right after any probe, so no design that debits first can promise a second. This is no fix for plain keys: they are still debited. The documents now promise what holds, which is `TRANSFER_PENDING` and then exactly one credit,
+and offer accounts, which are debited only after the payee has accepted. A response `pending` in place of the error was rejected, since every existing program would read its `applied: false` as a rejection.
+`TestTransferToStalledShardIsPendingAndCreditedOnce` replaces the two scripts.

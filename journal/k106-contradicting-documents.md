@@ -63,3 +63,9 @@ The prototype was not tuned, so its CPU cost could fall, but not its round trip.
 That harms every payment, while the bug costs a retry after a transfer to a missing account, and would remain for a concurrent `Delete`. [K102's probe](k102-debits-to-silent-destination.md) was reverted for the same round trip.
 
 **Rejected by reasoning.** Consulting only a local replica of the destination saves that read, but few nodes of a large cluster have one. A check in the router would reject an applied transfer's resend after a `Delete` of `to`.
+
+## The answer now says so
+
+The proof stands for a plain key. What was wrong beyond it was the answer, which read as if nothing had happened. A rejection after a debit now has `refunded` and the version after the refund.
+It is a field, not a new outcome, since programs that switch on `rejected` must keep working. Payments from an account reserve the credit first, which an account permits because it cannot be deleted, and their rejection changes no version.
+Moving plain keys to that protocol was [measured and not kept](payments-with-legs.md). `TestOnlyARefundedTransferChangesItsPayersVersion` replaces the known issue's script.

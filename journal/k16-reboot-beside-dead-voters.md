@@ -34,3 +34,30 @@ Rule C waits only if the silent voters, those with lost state and a minority M o
 An answer in the first is wrong in the second. So a power loss with a voter still down waits, and so does a node that crashes together with f others, before any vote can move.
 That is not proved for the waits [beside stalled voters](k127-power-loss-with-all-voters-up.md), which answer.
 Equal votes at 6 replicas would not help: two dead and two old disks have W. A setting that declares disks never rolled back would be `trust-disks` given in advance, and was not added.
+
+## A shutdown record, modeled and dropped
+
+The proof above needs the rebooted member to keep running after its image was taken, which a clean shutdown excludes. So a node could flush a last record that names f *witnesses* per shard.
+Its next process would count as verified only in quorums that include them all, under a new lineage. The node and its witnesses are a majority, so one of them has a current disk and knows of any earlier successor.
+
+[An exhaustive model](../internal/core/quorum/restart_model_test.go) judges every quorum by the real rules. Two members restart, are imaged and return from their images, over three commits, while any members are silent.
+
+| Rules | States at 5 replicas, and for two tables of 6 | Result |
+|---|---|---|
+| Today's, with `trust-disks` | 30,042; 124,582; 93,298 | No loss |
+| The record, without `trust-disks` | 636,876; 5,423,050; 6,015,436 | No loss |
+| The record, with `trust-disks` | | **One old disk loses a write**, in all three tables |
+
+1. n1 shuts down and names n2 and n3. Its disk is imaged, as is usual while a machine is off.
+2. n1 reboots. n2 and n3 are cut off, so the operator runs `trust-disks` on n1, n4 and n5. The word is true, and a write commits.
+3. n1 returns from the image, beside n2 and n3 alone. The three serve without the write.
+
+**No other record helps.** At step 3 the three have the same disks and messages as after a planned reboot without step 2. So a design that serves after that reboot must refuse step 2, and that command is the only way out when n2 and n3 never return.
+Rule D can fence a flush marker, because it is on one machine. It cannot fence a record, which every image contains. The operator could promise that no image exists, but guarantee 7 would then depend on every backup tool.
+
+| Other design, on paper | Why not |
+|---|---|
+| The witnesses hand out a one-time token, and the successor is then verified | Step 2 needs no token. And witnesses that lose their disks one after another hand it out twice |
+| At SIGTERM, the two other survivors get two votes each, with R = W = 5 of 7 | It risks no answer, and is the refusal of step 2 by other means: if both die before the table returns, three living members have no way out. The third attempt was withdrawn for that |
+
+At 6 and 7 replicas, one reboot or recreated pod beside a dead zone already needs no operator (`TestRebootBesideDeadZoneBlocksNoShard`). What waits is 5 replicas beside a dead zone, and several reboots beside a dead voter.

@@ -37,7 +37,7 @@ The same job then had no refusal in three runs, against 310,281 before. Beside o
 **Cost.** Once per stall, a healthy operation behind megabytes of operations of stopped shards can wait for half of the server's timeout (2.5 s by default) instead of 1 s.
 The backlog can exceed its limit by one message. A stall of over half the timeout still refuses the job's excess.
 
-## Open: refusals of a bulk job on many shards
+## Refusals of a bulk job on many shards
 
 Two independent model-run tests had up to 0.3% of a bulk job refused at 128 shards on busy nodes, also without a stall and with 6a4e5e2.
 In an instrumented build, about 100 of the stream's operations gathered at one slow shard, whose router queue admitted 66 to 96.
@@ -69,3 +69,12 @@ An operation that waits for half its timeout is still refused, as the manual say
 
 - A deferred flow with one transfer to a stopped destination never retried. Its deposits to a healthy, idle shard waited 5 s and were refused, until that transfer timed out.
 - `Resolve` queued behind the deferred deposits for 1.7 to 5.7 s, and 3 of 9 were refused. Operations that settle an outcome must pass an overload.
+
+## The fix again, with both regressions addressed
+
+| Regression | Change |
+|---|---|
+| A deferred flow whose started operations wait for another shard never retried | A deferral ends after 100 ms without a result. That retries only silent flows, so it should not cost the goodput that a retry of all flows every 20 ms did; 100 streams were not measured again |
+| `Resolve` queued behind deferred deposits | `Resolve`, `Capture` and `Void` have a flow of their own, as in the router, which never defers them. One in a later message still waits while the receiver is stopped, as behind any bulk job |
+
+The script's first job had 878 refusals of 113,000 before. With the fix, two runs of four jobs had none. `TestDeferralEndsWithoutAResult` covers both changes in virtual time.

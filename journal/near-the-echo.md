@@ -8,7 +8,7 @@ After [pacing rounds](round-pacing.md), a read still took over three echoes, and
 
 ## Two builds
 
-`compare.toml` on 63 machines of 1, 2 and 4 cores in three zones, with 21 generators and TLS. `8f30b3f` and `19368e2` alternated, each with its own client. Nothing failed, and every run was verified.
+`compare.toml` on 63 machines of 1, 2 and 4 cores in three zones, with 21 generators and TLS. `8f30b3f` and `19368e2`, a build that was not kept, alternated, each with its own client. Nothing failed, and every run was verified.
 Cells are p50 / p99 / p99.9 in ms.
 
 | Build | Echo | Read | Write | Key with 5,000 `Add`s/s | p99 of a key with 30,000 reads/s; of other reads |

@@ -1,11 +1,12 @@
 # CPU time per shard
 
-**Reverted.** The code that this entry describes is not in the product; see [reverted-speed-work.md](reverted-speed-work.md).
+**Reverted.** The code that this entry describes is not in the product; see [reverted-speed-work.md](reverted-speed-work.md). Its successor is [per-peer-rounds.md](per-peer-rounds.md).
+The commit IDs below name builds that were not kept.
 
 ## Problem
 
 A saturated cluster spent twice the CPU time per operation with 1,024 shards as with 128. The profile charged it to the first instructions that touch a replica:
-every message and every completed flush also ran the shard's `Flush`. **The targets are missed**, and [docs/performance.md](../docs/performance.md#one-machine) has the figures.
+every message and every completed flush also ran the shard's `Flush`. **The targets are missed**, and [docs/performance.md](../docs/performance.md#throughput-and-cpu-time) has the figures.
 
 ## Each change's own gain
 

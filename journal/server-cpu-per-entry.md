@@ -63,6 +63,6 @@ prefetching remains 10% of user CPU time, probably in page table walks.
 
 ## Longer apply jobs, not kept
 
-Commit `8c3599c` lets a follower that is not the successor collect eight ticks of entries per apply job. It saves 10 to 12% per entry, and its effect on a takeover was not measured on a cluster.
+Commit `8c3599c`, a build that was not kept, lets a follower that is not the successor collect eight ticks of entries per apply job. It saves 10 to 12% per entry, and its effect on a takeover was not measured on a cluster.
 It shifts the simulator's random stream, after which `TestOverloadKeepsItsGoodputAndEnds` fails at ten times saturation: one key has just under 90% goodput, and spread load 85% with two takeovers.
 Without that shift the figures are identical, so the fault is the admission's: over 32 seeds the worst second for one key is 90 to 100%. [A simpler delay](per-shard-cost.md) replaced it.

@@ -184,6 +184,12 @@ A real node reaches this state when 32,768 requests wait for one shard.
 Exempting credits would have left the same fault to clients' requests, and a fixed share per shard would cap a hot key on an idle node. Each shard now has a reserve
 beyond the node's limit. With that change added to the commit, both seeds pass.
 
+## Restores and imports
+
+The tools block on real routers and files, so the simulator cannot run them. A directed test sends their steps for keys and tombstones instead: two overlapping runs of a restore, with repeats up to 3 s late,
+beside clients that read, delete and import the same keys, under the random faults. It is outside the seeds of `simulate`, whose key model knows no tombstones.
+5,000 seeds of it passed, and 30 catch three mutants. It omits the `Fence`, since the oracle takes a version to be a log index, and the steps for outcomes, payments and history.
+
 ## Reverted additions
 
 **Reverted.** The rest of this entry was written with code that is not in the product; see [reverted-speed-work.md](reverted-speed-work.md).

@@ -1,7 +1,7 @@
 # The slow onset in one slow hop
 
 This rebuilds the design of [slow-quorums.md](slow-quorums.md), whose code was lost, and goes beyond it. Steps 1 to 10 came first, as the commits from `1d5818e` to `cb80c42`, and were reverted while a wrong answer was open.
-**They contained one too**, [found later](#two-leaders-in-one-term). [The second part](#second-part-one-hop) halves the onset again. [protocol.md](../docs/protocol.md#shards-without-a-fast-quorum) has the rules and their arguments.
+**They contained one too**, [found later](#two-leaders-in-one-term). [The second part](#second-part-one-hop) halves the onset again. [failover.md](../docs/failover.md#shards-without-a-fast-quorum) has the rules and their arguments.
 
 ## Problem
 
@@ -219,11 +219,8 @@ The limits of 3 and 0.6 are missed under that model, where each stall costs its 
 
 ## What remains
 
-- **A light client beside large writes** is not begun. By the code, an iteration bounds the CPU time of the writes that it starts but not the bytes in the log and the frames, up to 128 MiB, and a small write waits behind them.
-  Marks cannot help at 64 KiB, since the smallest windows of 128 shards hold 16 MiB. It needs a queue for large writes, with a limit on their uncommitted bytes that follows the distance and ignores stopped shards.
 - With five or seven replicas, a shard without a fast quorum always has too few fast members, so it takes three hops.
 - Three members that stall together for over 120 ms now cost a vote change, where 500 ms were needed. A partition that leaves two members of a shard and three nodes in two zones costs an election when it heals.
-- A node that is down most of the time, and planned reboots beside dead voters.
 
 ## On a quiet machine
 
@@ -235,3 +232,151 @@ Three alternating runs of `e983b27` and `ef65440` on a 32-vCPU VM. Write p99.9 o
 | `onset-4-of-9` | Not run | 2,556, 2,556, 2,540; healthy from second 4, 5, 5 |
 
 No operation of `e983b27` failed. So the misses of the second case on processes came from the busy machine.
+
+Three more quiet runs each, after the first landing of the [window for large writes](large-writes.md): `onset-4-disks` took 2,073, 1,909 and 2,056 ms against its limit of 2,700, with no failure.
+
+# Third part
+
+## The last failed calls with nearly all nodes slow
+
+Traces of the three calls that failed in 24 seeds of `onset-8-of-9` showed the first two causes, both in a shard whose takeover began within the onset.
+
+| Cause | Fix |
+|---|---|
+| The candidate refused a queued write after 300 ms, before the first late frame could raise its predicted latency. The router paced the resend, which arrived 2.2 s later | While most peers have just fallen silent, a leader or candidate keeps a write for 1 s, as rule 9 does for reads |
+| The client had asked a node to relay the write, and that node then won. Its embedded router kept trying the old leader, and the client allows one attempt per connection | The client replaces such a relay by a direct attempt |
+| Found in 120 further seeds: the one fast node took over 2.9 s after the onset, because every voter's probe of the leader was late | No takeover starts while most peers have just turned slow. The first guess, that a stall kept an ordinary campaign alive, changed nothing |
+
+With the first two fixes, the 72 seeds that had failed 6 calls failed none. With all three, 100 new seeds with five to nine slow nodes failed none, and their longest call took 4,861 of its 5,000 ms.
+So the margin is still less than one delay, and a rarer sequence may exist.
+
+**Wrong guess.** A leader waits for its peers to settle, one delay longer than it must. Proposing as soon as a quorum's late frames arrive should have saved that delay. It failed 2 calls against 0,
+and raised the first second's median write p99.9 from 5,441 to 6,426 ms. The likely cause is that the early writes make more reads wait for a commit. It was dropped.
+
+**Compare-and-sets have a floor.** A read and a write take 4.8 s, and any other write to the key within 2.4 s wins the race. With Zipf 0.5 on 100,000 keys at 3,000 operations/s,
+34.4 compare-and-sets in 15 s are expected to lose twice, which uses up the generator's 10 s. The run that made the scenario drop them had failed 34. Its four `unavailable` results would be reads that this deadline cut off.
+No server can help: it cannot know that a read will be followed by a write, and K71 has the proof for `Update`. The scenario has the whole workload again, with that estimate as its limit, and a second load whose every call must end within 5 s.
+
+## Churn
+
+On 300 machines whose hosts were noisy, with an echo p99.9 of 240 ms, a cluster without injected faults had 45 elections and 12 vote changes per second. The limits are 3 and 0.6.
+
+| Cause | Finding |
+|---|---|
+| 22 takeovers/s | In 80 s, 1,390 shards were taken from 185 different nodes, 74% of them at that node's first stall. So no damper can save more than a quarter |
+| 18 returns/s | Each takeover needs one, or the leaders drift: a stall empties a node, and nothing refills it |
+| Vote changes for a verdict of Down | A seventh of those that took a vote. The others followed verdicts on the tail, of machines that were slow for seconds |
+
+**Elections have a floor of two per led shard and stall,** as long as a stall is masked. The simulated 300 nodes have 0.4 stalls/s and 8 leaders each, so 3.2 takeovers per second already exceed the limit.
+It can be met only on quieter hosts, as in [earlier runs](large-runs.md) with 0.6 to 2.8, or by letting writes wait out the stalls.
+
+The second run on 300 machines had 18 per second. Its logs have 513 elections in 27 healthy seconds:
+
+| Cause | Elections | Could they be fewer? |
+|---|---|---|
+| Takeovers from 23 stalled nodes | 121, or 4.5 per second | Only by masking no stall. They exceed the limit alone |
+| Returns to the preferred leader | 163 | A longer delay postpones them. It saves one only if the same node stalls again before |
+| Handovers from [starved nodes](starved-nodes.md) | 148 | Mostly once per node: 215, 142, 33 and 38 in the first four 10 s of load |
+| Handovers from overloaded or slow nodes, and others | 81 | They follow the above |
+
+Nothing was changed, and the rate is the known issue K226.
+
+**Vote changes had none.** A shard's only faulty member now keeps its vote for 2 s instead of 0.5, as it already did at 5 and 7 replicas. The others are a fast quorum without it, and a second fault ends the wait.
+With 18 simulated nodes, pauses of 10 ms and 0.1 stalls of 50 to 800 ms per second, the worse of two seeds of 100 s went from 152 vote changes to 0, and from 123 elections to 68. Write p99 and p99.9 stayed at 24 and 32 ms.
+
+## Two tests that failed by chance
+
+| Test | Cause in the product | Fix |
+|---|---|---|
+| `TestOverloadKeepsItsGoodputAndEnds`: a takeover in one seed of twelve | Every false stall in 20 seeds' overloads came 70 to 160 ms after the start. The iterations had grown to tens of ms, and the reported peaks, which at most double, were still at 5 to 17 | A peer that reports a backlog is excused 8 times its peak, up to 96 ms. In 20 seeds, 18 stalls and one takeover became 6 and none. A flat 96 ms left 3 stalls, but excused a backlog of short iterations too, which a test forbids. A stall before the first report of a backlog is still possible, and another placement of the leaders later showed one takeover |
+| `TestOnsetOfCellWideDelayKeepsLeaders`: an election in one seed of six | An idle shard could still be handed to the one fast node. Its next write would have met the same delay as a busy shard's | Idle shards obey the limit of 1 s too, except to return to the preferred leader |
+
+## The onset on 300 noisy machines
+
+Their first second had a write p99.9 of 2.16 s, where the quiet machine has 0.95. The event logs showed blocked shards with two and three slow hops, some of them with only three delayed members.
+On such hosts, a few percent of the nodes have at any time lost their votes to an earlier fault, or have a mild one. The simulator's onsets had always begun in a perfect cluster. `--earlier-fault` now adds such a node.
+
+| Change | Fourth node on probation, without votes | Fourth node slow by 25 ms |
+|---|---|---|
+| Before | 1,728 to 1,754 | 2,378 to 2,441 |
+| The requested table may promote a member without votes, or rely on one with a mild fault | 1,312 to 1,701 | 1,939 to 2,541 |
+| The candidate also waits, for up to 100 ms, for such a member that has refused; and a fast leader does not wait 500 ms for *sustained* | **961 to 985** | **982 to 1,037** |
+
+Cells are the first second's write p99.9 in ms of `onset-3-of-9` with 36 shards, in four seeds. The last two changes were not measured apart; the traces showed one shard for each.
+The fast leader waits 40 ms after the last verdict, since a table that relies on the next node to turn slow would cost two hops. The cases without an earlier fault kept their figures.
+
+With the onsets spread over 200 ms and pauses of 20 ms, 23 of 32 seeds take one hop. The others' traces had three patterns.
+
+| Pattern | Longest call, ms | Outcome |
+|---|---|---|
+| A member granted a rival's pre-vote, and then restarted its own ballot, which forgot the rival. Both raised the term | 3,373 | Fixed: a ballot that starts just after the grant has that rival too. That seed then took 1,643 |
+| A takeover is won by a node that turns slow as it wins | 1,880 | Open. **Failed attempt:** letting that leader append the requested change before its first commit changed nothing. The likely cause is that the first leader's conditional vote extends the candidate's log differently |
+| A voter turns slow between a takeover's poll and its vote | 1,685 | Open: the vote request has left without a table |
+
+What sets the p99.9 of a large cluster is then the shards with four slow members, at 2.5 s.
+Two hops for those would need the predecessor to append the join and the joiner's recovery entry, which a conditional vote may not carry.
+
+## A seventh of 63 processes
+
+Two clusters at a time shared a 32-vCPU machine at 5,000 operations/s each, and kept about 25 CPUs busy, so the machine was not quiet. One run per draw, in ms over 15 s. No operation failed.
+
+| Draw | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Shards without a fast quorum, % | 0 | 0 | 2.0 | 2.0 | 2.2 | 5.6 | 1.0 | 1.6 | 3.0 | 0.6 |
+| Write p99.9 | **23** | **22** | 311 | 104 | 516 | 1,344 | 69 | 463 | 614 | **50** |
+| Its limit | 15 | 14 | 1,073 | 1,073 | 1,154 | 1,930 | 166 | 845 | 1,375 | 26 |
+| Write p99, healthy | 8 | 8 | 13 | 12 | 17 | 19 | 20 | 22 | 18 | 17 |
+| Write p99 | **16** | **16** | **24** | **26** | **96** | **111** | **34** | **32** | **31** | **30** |
+| Reweighting off, three clusters at a time: p99; p99.9 | 85; 143 | | | 832; 1,597 | | | | | | 819; 1,229 |
+
+The p99 misses 1.3 times healthy in every draw, also in those with no blocked shard. Nine processes with one slow node showed no rise in CPU time or latency, nor did seconds 7 to 15 on 300 machines.
+Two draws then ran alone on that machine, at `4ef7526`:
+
+| Draw | Write p99, healthy | Write p99 | Write p99.9, and its limit |
+|---|---|---|---|
+| 0, with no blocked shard | 4.2 | 4.1 | 6.9, 8.2 |
+| 5, the worst | 4.3 | **7.2** | 1,458, 1,930 |
+
+So the shared machine caused the miss in draw 0. In draw 5, 5.6% of the shards are blocked for one to two seconds of 15, which is over half of the 1% of writes that a p99 ignores.
+
+## With an archive
+
+`--archive-seconds 15` first stores 7 million writes with idempotency keys and history. In one quiet run each, the first second's write p99.9 was 967 ms with three slow nodes and 2,556 with four, as without an archive. Nothing failed.
+
+## The hot key at an onset
+
+In the simulated cell of [hot-key.md](hot-key.md), the first second after a delay of the key's leader has a p99 of 184 to 219 ms for the key, and in five of six seeds 65 to 93 for the other operations. One trace splits such a second:
+63 ms until the stall timeout of a busy node, 8 for the election, and about 90 until the new leader has committed the 450 writes that had gathered.
+The other shards of that node wait only for the first two parts. So the ratio has a floor of 1 plus the drain over the timeout, and is within 1.3 only if the key's shard has over three times the capacity that it needs.
+
+On the quiet machine, at 100,000 other operations/s, that holds. The key's p99 over the other writes', in one run each:
+
+| Case | Reweighted | The fault's first second | After it |
+|---|---|---|---|
+| `hot-key`: its leader is delayed by 800 ms | 0.8 | 1.1 | 0.7 |
+| `hot-key-stalls`: its leader stalls for 20% of the time | 0.9 | 0.8 | 0.9 |
+
+## Three runs of each case
+
+`4d0fbae` on the quiet machine, two clusters at a time. The host withheld CPU time in the third run. Cells are the first second's write p99.9 in ms, and no operation failed.
+
+| With an archive of 3.6 to 6.5 million keys | Runs | Limit | Healthy from second |
+|---|---|---|---|
+| `onset-3-of-9` | 967, 967, 971 | 1,900 | 2, 2, 2 |
+| `onset-4-of-9` | 2,556, 2,572, **2,785** | 2,700 | 6, 4, 4 |
+| `onset-4-disks` | 2,196, **3,326**, 2,261 | 2,700 | 4, 5, 4 |
+
+Neither miss was traced. The first fits [the 180 ms of margin](#a-move-keeps-three-hops) on a busy host, and the second is about one more flush.
+`onset-9-of-9` failed no read or `Add`, and 35, 27 and 41 compare-and-sets, where 34 are expected. Of the 18 ratios of the two hot-key cases, one exceeded 1.3: 2.1, in the first second of the third run's delay.
+
+**A seventh of 63 nodes ran three times only in the simulator,** at 5,040 operations/s. Cells are the worst of three seeds over 15 s, in ms. Healthy write p99 is 8, and no call failed.
+
+| Draw | 0 | 1 | 2 | 3 | 6 | 9 | 4, 5, 7, 8 |
+|---|---|---|---|---|---|---|---|
+| Write p99 | 8 | 8 | 8 | 8 | 8 | 8 | 8 |
+| Write p99.9 | 18 | 12 | 17 | 604 | 231 | 307 | 12 |
+| Floor of two hops | 138 | Healthy | 390 | 1,252 | 704 | 894 | Healthy |
+| Reweighting off: p99 | 806 | 804 | 807 | 808 | 807 | 807 | 8 |
+| Reweighting off: p99.9 | 1,830 | 1,434 | 1,651 | 2,021 | 1,686 | 1,747 | 11 to 14 |
+
+On processes, only [two draws](#a-seventh-of-63-processes) have run alone, once each, and one missed the limit for the p99. No floor explains that miss.

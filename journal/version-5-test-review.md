@@ -61,3 +61,57 @@ These cannot be restored. Each gives up an answer, and admits no wrong one.
 
 Two gaps are new, and were left. The simulator accepts `expired` for a dated write that never had a record, so it would not notice a needless refusal of a first send; scripted tests cover that.
 And `test/independent` resolves no `Capture` or `Void`, which the API now allows; the simulator does.
+
+## Second review: from commit cc1d362a on
+
+This too is an independent, model-run review, by a reviewer who wrote none of the changes. It read every changed or deleted line of the existing tests, the simulator's oracles, the known issues and `bench/scenario` since cc1d362a, and followed up the test names that were gone since the first review.
+One timeout had been raised, and no other limit, timing or seed of a fault test was relaxed.
+
+### Weaker, and restored
+
+None of these found a fault in the product.
+
+| Loss | Restored by |
+|---|---|
+| Commit fb34e41 dropped the assertion that a restored record with a future `first_sent_at` is refused once it has expired. The test's write no longer had a record | `TestRestoreWithoutHorizonsRefusesEarlierFirstSends` has both writes. The record now lasts until its own timestamp has expired |
+| `TestLostArchiveFileRefusesItsResendsUntilItIsDropped` and the current command's half of `TestRestoreRevivesNoHoldAfterItsExpiresAt` ran without history, which is no longer the default | Both have the default. The first asks a node which file has outcomes |
+| Two new cases of `TestLargeClusterGetsFewMessagesPerOperation` raised the operations' timeout from 5 s to a minute for every test of that cluster | Only those two have the minute |
+| The independent check of payments accepted any reason, even `applied`, from a closing with `refunded` | It checks both again |
+
+### Tests that start without history
+
+Each keeps the setting that it had, which is that of an upgraded cluster.
+
+| Test | With history |
+|---|---|
+| `TestSlowCatchUpConvergesInBoundedSpace` | Passed 4 of 4 runs, with peaks of 109 to 119 of 128 MiB on disk and 192 to 210 of 224 MiB of memory. That is too close for a test that must not fail by chance. Its disk figure omits `archive/` |
+| Those of the released `backup` command | Two were run. That command is refused, as it must be: its backup would lack the history |
+| The four of `archivingCluster` | Their helper waits for an empty tail of outcomes, and the status adds the history's. With that adjusted, three pass. The fourth damaged a history file, and got the right answer for one, which `TestLostHistoryFileIsAnErrorUntilItIsGivenUp` covers |
+| `TestConsumersRebuildEveryBalanceThroughKillsPartitionsAndMoves` | It turns history on itself before its load, and needs keys from before that |
+
+### As strict
+
+| Change | Evidence |
+|---|---|
+| `TestLeaderBehindTombstoneRecovers` is gone | It was one seed, which no longer reached its case. `TestLeaderThatHasNotAppliedRemovalRestoresAddedMember` scripts that case, and fails under its mutant |
+| `TestIdempotencyKeyUsesUnder56Bytes` | Renamed, with the same limit for the table of version 4. The tail of version 5 has its own limit of 72 bytes |
+| K19's script is deleted | The script of cc1d362a passes on real processes |
+| The fee recipe's test | Gone with the recipe |
+| `TestStalledFollowerBoundsItsOpenBatch` turns the window for large writes off | Otherwise its leader could not fill the batch that the test bounds |
+| `TestOneStallMovesNoVoteAndReturnsNoLeadershipAtOnce` sends writes; five tests of hot shards spread their leaders | Each restores the situation that the test was written for, which the new choice of leaders or new timing had removed. The assertions are unchanged. This was read, not measured again |
+| The onsets of 5 to 9 slow nodes | The earlier load remains, with no failure allowed and half its timeout. Only the added compare-and-sets may fail |
+| `TestFullDiskRefusesAndRecovers` shortens the history's retention on the full disk | An added assertion. An hour frees nothing during the test |
+| `TestAddNodesAdmitsMembersWithoutQuorum` stops n3 last | Its votes could otherwise move first, which left no outage to test. The assertions are unchanged |
+| Mutants with new text or another test | The six that were run are caught |
+
+### Requires less, because the product promises less
+
+| Test | Before | Now |
+|---|---|---|
+| K102's two scripts | No debit after a second of the destination's silence | A plain key is still debited; an account is not. The test requires `TRANSFER_PENDING`, and then exactly one credit. It stalls the destination, and no longer kills it |
+| K106's script | A rejection changes no version | It still does if the answer has `refunded`, exactly then, and a `Put` with that answer's version applies |
+| `TestMergesBoundTheFilesAndTheRewrites` | History files of at least 5.3 MiB | 2 MiB, as `docs/limits.md` says, and no rewrite at 4 MiB |
+| The expiry of idempotency keys at version 5 | After the retention, also while the clocks disagree | Within five quarters of it, and not while they disagree. The resend gets its first outcome instead |
+
+The decision on K102 and K106 was to keep the debit first only if the other protocol cost over 1.25 times as much, and it [cost 1.4 times](payments-with-legs.md). The planned answers were new outcomes, `pending` and `refunded`.
+An error's reason and a field carry the same information, and an existing program cannot misread them. **Neither behaviour is gone:** the known issues ended because the answers and the documents are now true.

@@ -2,6 +2,7 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"slices"
@@ -93,4 +94,36 @@ func TestNodeCommandsAdmitThroughReleasedNodes(t *testing.T) {
 	c.Endpoints = []string{wiped.APIURL}
 	requireNoError(t, c.runCommand("node", "add", released.GetAddress()))
 	c.verifyData(data)
+}
+
+// The nodes can commit their new addresses only after clear-lost-state, which must reach them before that.
+func TestNodeAddAdmitsCopiesAtNewAddresses(t *testing.T) {
+	for name, copyCount := range map[string]int{"most nodes": 3, "all nodes": 5} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 5, 5)
+			data := dataSet{"key", 20, 20}
+			c.writeData(data)
+			requireNoError(t, c.Stop())
+			c.Endpoints = nil
+			for index, node := range c.Nodes {
+				directory := node.DataDirectory
+				if index < copyCount {
+					directory += "-copy"
+					requireNoError(t, os.CopyFS(directory, os.DirFS(node.DataDirectory)))
+					node.APIURL = fmt.Sprint("http://127.0.0.1:", c.Config.BasePort+10+index)
+					node.Command = append(slices.Clone(node.Command), "--listen", node.GetAddress())
+				}
+				c.startWithDefaultAdmission(node, directory)
+				c.Endpoints = append(c.Endpoints, node.APIURL)
+			}
+			addArguments := append([]string{"node", "add"}, c.Endpoints[:copyCount]...)
+			c.Endpoints = c.Endpoints[copyCount%len(c.Nodes):] // without a cluster ID, a member's map must list every endpoint
+			c.requireCommandOutput("admitted with lost state", addArguments...)
+			c.Endpoints = c.Endpoints[len(c.Endpoints)-1:]
+			c.requireCommandOutput("have lost state, and do not count", "recover", "trust-disks", "--rebooted")
+			c.waitForCommand("recover", "clear-lost-state", "--all")
+			c.waitForCommand("status", "--check")
+			c.verifyData(data)
+		})
+	}
 }

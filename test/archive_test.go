@@ -17,8 +17,10 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/client"
 	"bunting.example/wqkv/internal/tools/devcluster"
 	"bunting.example/wqkv/test/harness"
@@ -190,7 +192,9 @@ func TestOneGoodCopyRepairsArchiveFiles(t *testing.T) {
 	c.waitForEqualArchives(c.Nodes...)
 	// No request reads these copies, so only the nodes' own checks can find the damage.
 	followers := c.ListOtherNodes(c.findNode(c.getShard(1).Leader))
-	requireNoError(t, errors.Join(os.RemoveAll(getArchiveDirectory(followers[0])), harness.CorruptFiles(getArchiveDirectory(followers[1]), "*")))
+	// A rename is atomic. RemoveAll fails if the node repairs a file before the directory is empty.
+	removedPath := filepath.Join(t.TempDir(), "archive")
+	requireNoError(t, errors.Join(os.Rename(getArchiveDirectory(followers[0]), removedPath), harness.CorruptFiles(getArchiveDirectory(followers[1]), "*")))
 	c.waitForEqualArchives(c.Nodes...)
 	c.waitUntil(func(ctx context.Context) error {
 		for index, node := range followers {
@@ -210,12 +214,28 @@ func TestOneGoodCopyRepairsArchiveFiles(t *testing.T) {
 	c.waitForEqualArchives(c.Nodes...)
 }
 
+// findOutcomeFile returns the lowest name among files that is not one of the history's.
+func (c *testCluster) findOutcomeFile(files harness.DiskImage) string {
+	c.t.Helper()
+	for _, fileName := range slices.Sorted(maps.Keys(files)) {
+		_, name, _ := strings.Cut(fileName, "-")
+		request := &wqkvv1.CheckArchiveFileRequest{Node: c.Nodes[0].ID, Name: name}
+		response, err := c.ConnectAdmin(c.Nodes[0].APIURL).CheckArchiveFile(c.t.Context(), connect.NewRequest(request))
+		requireNoError(c.t, err)
+		if response.Msg.Listed && !response.Msg.IsHistory {
+			return fileName
+		}
+	}
+	c.t.Fatalf("none of the %d files has outcomes", len(files))
+	return ""
+}
+
 func TestLostArchiveFileRefusesItsResendsUntilItIsDropped(t *testing.T) {
 	c := startCluster(t, 5, 5, tinyArchiveArguments...)
 	ledger := c.openLedger(1)
 	ledger.isDated = true
 	requireNoError(t, ledger.write(100))
-	lostName := slices.Min(slices.Collect(maps.Keys(c.waitForEqualArchives(c.Nodes...))))
+	lostName := c.findOutcomeFile(c.waitForEqualArchives(c.Nodes...))
 	for _, node := range c.Nodes {
 		requireNoError(t, os.Remove(filepath.Join(getArchiveDirectory(node), lostName)))
 	}

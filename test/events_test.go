@@ -37,15 +37,20 @@ func TestDeadNodeLeavesSummarizedEvents(t *testing.T) {
 	c.waitForMatches(func() string { return c.waitForCommand("status", "--events") },
 		`n7 .* down .* faulty for \d+s`, `node_faulty +n7 is down`, `leader_elected +n7 `, `votes_changed +n7 is down .* \d{3} times`)
 	c.waitForMatches(func() string { return c.getPage("/") }, `Nodes down: n7`, `votes changed</span>\s*<td class="text">n7 is down`)
-	var log string
+	// A node that a loaded machine has made slow leads nothing, and so changes no votes.
+	logs := make([]string, 6)
 	c.waitForMatches(func() string {
-		content, err := os.ReadFile(c.Nodes[0].LogFile)
-		requireNoError(t, err)
-		log = string(content)
-		return log
-	}, `WARN msg=event .*kind=node_faulty detail="n7 is down`, `kind=votes_changed detail="n7 is down.* count=\d\d`)
-	if count := strings.Count(log, `kind=votes_changed detail="n7 is down`); count > 15 {
-		t.Errorf("the log has %d lines on the votes of n7, expected a few summaries:\n%s", count, log)
+		for index := range logs {
+			content, err := os.ReadFile(c.Nodes[index].LogFile)
+			requireNoError(t, err)
+			logs[index] = string(content)
+		}
+		return strings.Join(logs, "")
+	}, `WARN msg=event node=n1 kind=node_faulty detail="n7 is down`, `kind=votes_changed detail="n7 is down.* count=\d\d`)
+	for _, log := range logs {
+		if count := strings.Count(log, `kind=votes_changed detail="n7 is down`); count > 15 {
+			t.Errorf("a log has %d lines on the votes of n7, expected a few summaries:\n%s", count, log)
+		}
 	}
 }
 

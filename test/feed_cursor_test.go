@@ -86,7 +86,6 @@ func requireEqualValues(t *testing.T, values, expected map[string]string) {
 func TestExportPlusFeedEqualsALaterExportUntilARollback(t *testing.T) {
 	c := startCluster(t, 7, 5, tinyArchiveArguments...)
 	store := c.openClient()
-	requireNoError(t, c.runCommand("settings", "set", "history_retention=720h"))
 	addBalance := func(key string) {
 		request := client.AddRequest{Key: key, Delta: 1000, Create: true, RequestID: store.NewRequestID()}
 		c.waitUntil(func(ctx context.Context) error {

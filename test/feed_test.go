@@ -119,7 +119,7 @@ func TestConsumersRebuildEveryBalanceThroughKillsPartitionsAndMoves(t *testing.T
 	if _, err := exec.LookPath("python3"); err != nil && os.Getenv("CI") == "" {
 		t.Skip("python3 is not installed")
 	}
-	c := startCluster(t, 5, 5, tinyArchiveArguments...)
+	c := startClusterWithoutHistory(t, tinyArchiveArguments...)
 	store := c.openClient()
 	for index := range feedAccountCount + 1 { // the snapshot has keys that are older than the history
 		request := client.PutRequest{Key: fmt.Sprint("account/", index), Balance: new(int64(feedInitialBalance)), IdempotencyKey: "open"}

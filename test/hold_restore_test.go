@@ -14,10 +14,13 @@ func TestRestoreRevivesNoHoldAfterItsExpiresAt(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"current", "released"} {
 		t.Run(name+" backup command", func(t *testing.T) {
-			c := startCluster(t, 5, 5)
+			var c *testCluster
 			backupBinary := binaryPath
 			if name == "released" {
+				c = startClusterWithoutHistory(t)
 				backupBinary = c.getReleasedBuild().binaryPath
+			} else {
+				c = startCluster(t, 5, 5)
 			}
 			ctx, store, directory := t.Context(), c.openClient(), filepath.Join(c.directory, "backup")
 			for _, key := range []string{"payer", "payee"} {

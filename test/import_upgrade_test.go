@@ -29,7 +29,9 @@ func TestImportRecreatesNoKeyThatWasDeletedBeforeVersion5(t *testing.T) {
 	requireNoError(t, c.runCommand("add", "spent/1", "1000", "--create"))
 	requireNoError(t, c.runCommand("delete", "spent/1", "--overwrite"))
 	expectRefusal(c.testCluster, binaryPath, 6, "pass --create-absent")
+	expectRefusal(c.testCluster, binaryPath, 6, "pass --new-run", "--create-absent")
 	expectRefusal(c.testCluster, binaryPath, 6, "pass --new-run", "--overwrite", "--create-absent")
+	expectRefusal(c.testCluster, binaryPath, 6, "has no accounts", "--asset", "USD", "--create-absent", "--new-run")
 	requireNoError(t, c.runCommand("backup", backupDirectory))
 
 	newPath := filepath.Join(c.directory, "new.csv")

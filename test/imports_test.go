@@ -49,6 +49,7 @@ var stateLayers = [][]string{
 	{"internal/core/stateformat"},
 	{"internal/core/secret", "internal/core/kv/legacy/wallclock", "internal/core/history"},
 	{"internal/core/keys", "internal/core/outcome"},
+	{"internal/core/ledger"},
 	{"internal/core/payment"},
 	{"internal/core/kv/legacy"},
 	{"internal/core/kv"},
@@ -75,7 +76,7 @@ func TestDeterministicCoreImportsNoIO(t *testing.T) {
 	imports := listPackages(t, "Imports")
 	for _, name := range []string{"quorum", "replica", "shard", "health", "planner", "engine", "event",
 		"archive", "historyfile", "filesync", "lookup",
-		"kv", "kv/legacy", "kv/legacy/wallclock", "history", "keys", "outcome", "payment", "secret", "stateformat"} {
+		"kv", "kv/legacy", "kv/legacy/wallclock", "history", "keys", "outcome", "ledger", "payment", "coordinator", "secret", "stateformat"} {
 		requireNoImport(t, imports, "internal/core/"+name, "os", "net", "net/http", "syscall", "crypto/rand", "internal/network/transport")
 	}
 }

@@ -16,6 +16,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/client"
 
@@ -87,6 +89,15 @@ func prepareCluster(t *testing.T, nodeCount int, replicaCount uint32) (*testClus
 func startCluster(t *testing.T, nodeCount int, replicaCount uint32, serverArguments ...string) *testCluster {
 	c, config := prepareCluster(t, nodeCount, replicaCount)
 	config.ServerArguments = append(config.ServerArguments, serverArguments...)
+	c.startNodes(config)
+	return c
+}
+
+// startClusterWithoutHistory has the setting of an upgraded cluster. Its files have only outcomes, and the released command can back it up.
+func startClusterWithoutHistory(t *testing.T, serverArguments ...string) *testCluster {
+	c, config := prepareCluster(t, 5, 5)
+	config.ServerArguments = append(config.ServerArguments, serverArguments...)
+	config.Settings.HistoryRetention = durationpb.New(0)
 	c.startNodes(config)
 	return c
 }

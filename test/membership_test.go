@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -63,5 +66,53 @@ func TestDeadNodeIsReplaced(t *testing.T) {
 	c.requireNoFailedOperation(func() error {
 		return errors.Join(c.runCommand("node", "replace", c.Nodes[0].ID, replacement.GetAddress()), c.checkReplicas(replacement.ID, true))
 	})
+	c.verifyData(data)
+}
+
+func TestRemovedNameIsReusedAndItsOldDirectoryStaysRefused(t *testing.T) {
+	c := startCluster(t, 6, 5)
+	data, reused := dataSet{"before", 100, 100}, c.Nodes[5]
+	c.writeData(data)
+	c.Endpoints = c.Endpoints[:5]
+	// A node that is removed while it is dead keeps its replicas, and a map in which it is active.
+	requireNoError(t, errors.Join(c.KillNodes(reused), c.runCommand("node", "remove", reused.ID)))
+	runOnDirectory := func(directory string) (stop func()) {
+		node := reused
+		node.Command = slices.Concat(node.Command, []string{"--data-dir", directory})
+		process := c.startExecutable(binaryPath, node)
+		return func() {
+			requireNoError(t, process.Process.Kill())
+			_ = process.Wait() // the error is that of the signal
+		}
+	}
+	requireRefusal := func(directory string) {
+		defer runOnDirectory(directory)()
+		c.requireCommandOutput("has the data directory of a removed node", "node", "add", reused.GetAddress())
+		c.waitForResponse(reused.APIURL+"/startupz", http.StatusServiceUnavailable, "removed")
+	}
+	requireRefusal(reused.DataDirectory)
+
+	second := filepath.Join(c.directory, "second")
+	stop := runOnDirectory(second)
+	c.requireNoFailedOperation(func() error {
+		return errors.Join(c.runCommand("node", "add", reused.GetAddress()), c.checkReplicas(reused.ID, true))
+	})
+	stop()
+	requireRefusal(reused.DataDirectory)
+	stop = runOnDirectory(reused.DataDirectory)
+	c.requireCommandOutput("one of them was removed", "status")
+	stop()
+	// Without its map, the directory still has the ID with which it joined.
+	requireNoError(t, os.Remove(filepath.Join(reused.DataDirectory, "cluster-map")))
+	stop = runOnDirectory(reused.DataDirectory)
+	c.waitForLogLine(reused, "belongs to another node")
+	stop()
+
+	stop = runOnDirectory(second)
+	c.waitForReadiness(reused, http.StatusOK, "ok")
+	requireNoError(t, errors.Join(c.CompareDigests(t.Context()), c.runCommand("node", "remove", reused.ID)))
+	stop()
+	runOnDirectory(filepath.Join(c.directory, "third"))
+	requireNoError(t, errors.Join(c.runCommand("node", "add", reused.GetAddress()), c.checkReplicas(reused.ID, true)))
 	c.verifyData(data)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -26,26 +27,40 @@ type sendFunc func(method, body string) error
 
 // listSendFuncs returns one function for each of gRPC, JSON and the stream, by name.
 func (c *testCluster) listSendFuncs(endpoint string) map[string]sendFunc {
+	sendFuncs := map[string]sendFunc{}
+	for name, call := range c.listCallFuncs(endpoint) {
+		sendFuncs[name] = func(method, body string) error {
+			_, err := call(method, body)
+			return err
+		}
+	}
+	return sendFuncs
+}
+
+// callFunc is a sendFunc that also returns the response.
+type callFunc func(method, body string) (proto.Message, error)
+
+func (c *testCluster) listCallFuncs(endpoint string) map[string]callFunc {
 	buildOperation := func(method, body string) (operation *wqkvv1.StreamOperation, request, response proto.Message) {
-		name := protoreflect.Name(strings.ToLower(method))
+		name := protoreflect.Name(strings.ToLower(regexp.MustCompile(`\B[A-Z]`).ReplaceAllString(method, "_$0")))
 		operation = &wqkvv1.StreamOperation{}
 		requireNoError(c.t, protojson.Unmarshal(fmt.Appendf(nil, `{%q: %s}`, name, body), operation))
 		result := new(wqkvv1.StreamResult).ProtoReflect()
 		request = operation.ProtoReflect().Get(operation.ProtoReflect().Descriptor().Fields().ByName(name)).Message().Interface()
 		return operation, request, result.NewField(result.Descriptor().Fields().ByName(name)).Message().Interface()
 	}
-	adaptChannel := func(channel rpcclient.Channel) sendFunc {
+	adaptChannel := func(channel rpcclient.Channel) callFunc {
 		c.t.Cleanup(func() { requireNoError(c.t, channel.Close()) })
-		return func(method, body string) error {
+		return func(method, body string) (proto.Message, error) {
 			_, request, response := buildOperation(method, body)
-			return channel.Invoke(c.t.Context(), "/wqkv.v1.KV/"+method, request, response)
+			return response, channel.Invoke(c.t.Context(), "/wqkv.v1.KV/"+method, request, response)
 		}
 	}
 	streams := wqkvv1connect.NewKVStreamClient(workload.NewHTTPClient(nil, true), endpoint, connect.WithGRPC())
-	return map[string]sendFunc{
+	return map[string]callFunc{
 		"grpc": adaptChannel(rpcclient.NewGRPCChannel([]string{endpoint}, nil, false)),
 		"json": adaptChannel(rpcclient.NewJSONChannel(endpoint, nil)),
-		"stream": func(method, body string) error {
+		"stream": func(method, body string) (proto.Message, error) {
 			operation, _, _ := buildOperation(method, body)
 			ctx, cancel := context.WithCancel(c.t.Context())
 			defer cancel()
@@ -54,9 +69,10 @@ func (c *testCluster) listSendFuncs(endpoint string) map[string]sendFunc {
 			response, err := stream.Receive()
 			requireNoError(c.t, err)
 			if failure := response.Results[0].GetError(); failure != nil {
-				return connect.NewError(connect.Code(failure.Code), fmt.Errorf("%s", failure.Message))
+				return nil, connect.NewError(connect.Code(failure.Code), fmt.Errorf("%s", failure.Message))
 			}
-			return nil
+			result := response.Results[0].ProtoReflect()
+			return result.Get(result.WhichOneof(result.Descriptor().Oneofs().ByName("outcome"))).Message().Interface(), nil
 		},
 	}
 }

@@ -19,7 +19,7 @@ func (c *testCluster) expectReleasedCommand(cause string, arguments ...string) {
 }
 
 func TestReleasedCommandsAreRefusedOnlyWhereTheirResultIsWrong(t *testing.T) {
-	c := startCluster(t, 5, 5)
+	c := startClusterWithoutHistory(t)
 	ctx, store := t.Context(), c.openClient()
 	getPath := func(name string) string { return filepath.Join(c.directory, name) }
 	deposit := client.AddRequest{Key: "payer", Delta: 100, Create: true, IdempotencyKey: "deposit", FirstSentAt: time.Now()}
@@ -48,4 +48,14 @@ func TestReleasedCommandsAreRefusedOnlyWhereTheirResultIsWrong(t *testing.T) {
 	if err != nil || !captured.Applied {
 		t.Errorf("the Capture returned %+v, error %v", captured, err)
 	}
+	restored.expectReleasedCommand("history of changes", "backup", getPath("refused"))
+}
+
+func TestReleasedCommandsOmitNoAccount(t *testing.T) {
+	c := startClusterWithoutHistory(t)
+	requireNoError(t, c.runCommand("account", "create", "alice", "--asset", "USD"))
+	c.expectReleasedCommand("would lack the accounts", "export")
+	c.expectReleasedCommand("would lack the accounts", "backup", filepath.Join(c.directory, "refused"))
+	c.expectReleasedCommand("rejected", "put", "alice", "5", "--overwrite")
+	c.expectReleasedCommand("", "get", "alice")
 }

@@ -77,6 +77,9 @@ func TestFullDiskRefusesAndRecovers(t *testing.T) {
 	}
 	refusedKey := c.requireDiskRefusal()
 	c.verifyData(data)
+	for _, retention := range []string{"24h", "1h"} {
+		requireNoError(t, c.runCommand("settings", "set", "history_retention="+retention, "--confirm"))
+	}
 	requireNoError(t, errors.Join(c.KillNodes(c.Nodes...), c.RestartNodes(t.Context(), c.Nodes...)))
 	for _, path := range fillerPaths {
 		requireNoError(t, os.Remove(path))
@@ -100,9 +103,9 @@ func TestFreeSpaceLimitRefusesAndRecovers(t *testing.T) {
 }
 
 func TestSlowCatchUpConvergesInBoundedSpace(t *testing.T) {
-	// The writes exceed both bounds, so a log or a queue that grew with them would fail.
+	// The writes exceed both bounds, so a log or a queue that grew with them would fail. History must grow with them.
 	const minWrittenBytes, maxDiskBytes, maxMemoryBytes = 256 << 20, 128 << 20, 224 << 20
-	c := startCluster(t, 5, 5)
+	c := startClusterWithoutHistory(t)
 	data, victim, ctx := dataSet{"key", 256, 16 << 10}, c.Nodes[0], t.Context()
 	c.writeData(data)
 	requireNoError(t, errors.Join(c.KillNodes(victim), os.RemoveAll(victim.DataDirectory)))

@@ -54,7 +54,7 @@ func TestRestoreOfReleasedBackupRefusesResendAndAppliesNewWrites(t *testing.T) {
 
 // A backup job can keep the earlier command after the nodes are upgraded.
 func TestBackupByReleasedCommandRefusesNoNewWrite(t *testing.T) {
-	old := startCluster(t, 5, 5)
+	old := startClusterWithoutHistory(t)
 	releasedPath := old.getReleasedBuild().binaryPath // the build must not use up the lead
 	deposit := old.depositFromFastClock(50 * time.Second)
 	// A horizon keeps no gap of under a minute, so it would cover the time between the two writes.
@@ -76,4 +76,28 @@ func TestBackupByReleasedCommandRefusesNoNewWrite(t *testing.T) {
 		t.Errorf("the resend returned %v, expected its first outcome or %v", err, client.ErrFailedPrecondition)
 	}
 	expectNewBalance(t, kv, client.AddRequest{Key: deposit.Key, Delta: 1}, 102)
+}
+
+// Only protocol version 5 marks the outcome of a hold. The previous release would take the mark for the reason of a rejection.
+func TestReleasedClusterAnswersRestoredHoldAsApplied(t *testing.T) {
+	c := startClusterWithoutHistory(t)
+	releasedPath := c.getReleasedBuild().binaryPath
+	deposit := c.depositFromFastClock(9 * time.Minute)
+	hold := client.TransferRequest{From: deposit.Key, To: "shop", Amount: 1, HoldTimeout: time.Hour}
+	hold.RequestID = client.RequestID(command.BuildRequestID(time.Now().Add(9*time.Minute).UnixMilli(), 0, 2))
+	_, err := c.openClient().Hold(t.Context(), hold)
+	requireNoError(t, err)
+	directory := filepath.Join(c.directory, "backup")
+	if output, exitCode := c.runExecutable(releasedPath, "backup", directory, "--endpoints", c.Endpoints[0]); exitCode != 0 {
+		t.Fatalf("the backup has the exit code %d: %s", exitCode, output)
+	}
+
+	c.Config.BinaryPath = releasedPath
+	restored := c.startRestoreTarget(c.Nodes...)
+	if output, exitCode := restored.runExecutable(releasedPath, "restore", directory, "--accept-shorter-retention", "--endpoints", restored.Endpoints[0]); exitCode != 0 {
+		t.Fatalf("the restore has the exit code %d: %s", exitCode, output)
+	}
+	if result, err := restored.openClient().Hold(t.Context(), hold); err != nil || !result.Applied {
+		t.Errorf("the resend returned %+v, %v; expected its first outcome", result, err)
+	}
 }

@@ -84,7 +84,6 @@ func payAndCheck(ctx context.Context, store *client.Client, payment client.Trans
 }
 
 func (c *testCluster) openRecordedAccounts(store *client.Client, count int) (accounts []string) {
-	requireNoError(c.t, c.runCommand("settings", "set", "history_retention=720h"))
 	for index := range count {
 		account := c.findKey(fmt.Sprint("account/", index, "/"), uint32(1+index%2))
 		c.waitUntil(func(ctx context.Context) error {

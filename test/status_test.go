@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
+
+	"bunting.example/wqkv/client"
 )
 
 // The leader reaches three of five votes, but one of them has lost its state and cannot recover.
@@ -134,4 +138,25 @@ func TestStatusCheckFailsUntilAWipedNodeHasCaughtUp(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestDrainedNodeIsCalledDrained(t *testing.T) {
+	c := startCluster(t, 6, 5)
+	requireNoError(t, c.runCommand("node", "drain", "n6"))
+	c.waitForMatches(func() string { return c.waitForCommand("status", "--shards") }, `n6 .* drained`, `n6 was draining and left`)
+}
+
+func TestHotKeyIsNamedWithItsShard(t *testing.T) {
+	c := startCluster(t, 5, 5)
+	const key = "<b>merchant</b>\t\x1b[31m"
+	store := c.openClient()
+	c.waitForMatches(func() string {
+		for range 20 {
+			_, err := store.Add(t.Context(), client.AddRequest{Key: key, Delta: 1, Create: true})
+			requireNoError(t, err)
+		}
+		c.writeData(dataSet{"cold", 20, 10})
+		return c.waitForCommand("status", "--hot-keys") + c.waitForCommand("status", "--hot-keys", "--json") + c.getPage("/")
+	}, `HOT KEY .*\n`+regexp.QuoteMeta(strconv.Quote(key))+` +\d +0\.0 +[1-9]`, `HOT SHARD .*\n\d `,
+		regexp.QuoteMeta(`"hot_keys":[{"key":"\u003cb\u003emerchant`), regexp.QuoteMeta(`&#34;&lt;b&gt;merchant&lt;/b&gt;\t\x1b[31m&#34;</a>`))
 }

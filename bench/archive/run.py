@@ -9,6 +9,8 @@ import statistics
 import subprocess
 import sys
 import time
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from local_cluster import NODE_COUNT, REPLICA_COUNT, Cluster, Report, run_process, start_cluster, wait_until
@@ -18,9 +20,15 @@ MIB = 2**20
 DAY_S = 86_400
 HOT_KEY = "bench/merchant"
 FILTER_BYTES_PER_KEY = 2.3
+TRANSFERS = ("--workload", "payments", "--keys", 200_000)
 ADDS_ONLY = ("--write-percent", 100, "--add-percent", 100)
 MERCHANT = ("--workload", "merchant", "--keys", 10_000, "--rate", 1000)
-RUN_COUNT = 3
+# Below the 4,096 searches that a node admits, so that a slow disk refuses no Add of the closed loop.
+FILL_CONCURRENCY = 3072
+# With few shards, each merges its files twice in a run.
+FEW_SHARDS = ("--shards", 2 * NODE_COUNT)
+
+ClusterFactory = Callable[[], contextlib.AbstractContextManager[Cluster]]
 
 
 class Benchmark:
@@ -38,11 +46,12 @@ class Benchmark:
     def scale_size(self, size: float) -> int:
         return round(size * self.options.scale)
 
-    def start_cluster(self, *flags: object, binary: str = "", filter_bytes: int = 0) -> contextlib.AbstractContextManager[Cluster]:
+    def start_cluster(self, *flags: object, binary: str = "", filter_bytes: int = 0, has_history: bool = False) -> contextlib.AbstractContextManager[Cluster]:
         binary = binary or self.options.binary
-        # A release without an archive has no such flag.
-        if filter_bytes and "--archive-filter-memory" in subprocess.check_output([binary, "dev", "--help"], text=True):
-            flags += ("--archive-filter-memory", filter_bytes)
+        # A release without an archive has neither flag.
+        if "--archive-filter-memory" in subprocess.check_output([binary, "dev", "--help"], text=True):
+            flags += ("--archive-filter-memory", filter_bytes) if filter_bytes else ()
+            flags += () if has_history else ("--history-retention", "off")
         return start_cluster(binary, self.options.generator or self.options.binary, self.options.base_port, *flags, *self.options.dev_flags.split())
 
 
@@ -107,7 +116,7 @@ def fill_hot_key(cluster: Cluster, reports: list[Report], key_count: int, deadli
         if stored_count >= key_count or time.monotonic() > deadline:
             return stored_count
         duration_s = min((key_count - stored_count) / rate, deadline - time.monotonic()) if rate else 0
-        reports.append(cluster.run_load(*MERCHANT, "--hot-rate", 0, "--concurrency", 1024, "--duration", f"{max(math.ceil(duration_s), 2)}s"))
+        reports.append(cluster.run_load(*MERCHANT, "--hot-rate", 0, "--concurrency", FILL_CONCURRENCY, "--duration", f"{max(math.ceil(duration_s), 2)}s"))
         rate = reports[-1]["hot"]["ops_per_second"]
 
 
@@ -146,13 +155,14 @@ def run_memory(benchmark: Benchmark) -> list[str]:
     filter_bytes = benchmark.scale_size(48 * MIB)
     share_key_count = filter_bytes / FILTER_BYTES_PER_KEY * NODE_COUNT / REPLICA_COUNT
     rate = benchmark.get_rate(200_000)
-    step_s = max(round(share_key_count / 6 / rate), 2)
+    step_count = 24  # within the share; the heap varies by 2 MiB from one sample to the next
+    step_s = max(round(share_key_count / step_count / rate), 2)
     deadline = time.monotonic() + benchmark.options.fill_seconds
     key_counts, heap_sizes, reports = [], [], []
     # With few shards, the rise and fall of their tails is small beside the filters.
     with benchmark.start_cluster("--shards", NODE_COUNT, filter_bytes=filter_bytes) as cluster:
-        while len(reports) < 14 and time.monotonic() < deadline:
-            load = ("--rate", rate) if len(reports) < 6 else ("--rate", 0, "--concurrency", 1024)  # beyond the share, the disk sets the rate
+        while len(reports) < 2 * step_count and time.monotonic() < deadline:
+            load = ("--rate", rate) if len(reports) < step_count - 2 else ("--rate", 0, "--concurrency", 1024)  # beyond the share, the disk sets the rate
             reports.append(cluster.run_load(*ADDS_ONLY, *load, "--keys", 10_000, "--duration", f"{step_s}s"))
             cluster.wait_for_merges(10)
             key_counts.append(sum(report["write"]["succeeded"] for report in reports))
@@ -162,7 +172,12 @@ def run_memory(benchmark: Benchmark) -> list[str]:
 
     def describe_slope(is_selected: list[bool]) -> str:
         points = [(count * REPLICA_COUNT, size) for count, size, selected in zip(key_counts, heap_sizes, is_selected) if selected]
-        return f"{statistics.linear_regression(*zip(*points)).slope:.2f}" if len(points) > 1 else "too few samples"
+        if len(points) < 3:
+            return "too few samples"
+        counts, sizes = zip(*points)
+        slope, intercept = statistics.linear_regression(counts, sizes)
+        residual_variance = sum((size - slope * count - intercept) ** 2 for count, size in points) / (len(points) - 2)
+        return f"{slope:.2f}, with a standard error of {math.sqrt(residual_variance / len(points) / statistics.pvariance(counts)):.2f}"
 
     return [
         f"filters' share {filter_bytes / MIB:.1f} MiB per node, for about {share_key_count / 1e6:.2f} million keys; {describe_failures(*reports)}",
@@ -173,24 +188,50 @@ def run_memory(benchmark: Benchmark) -> list[str]:
     ]
 
 
-def run_cpu(benchmark: Benchmark) -> list[str]:
-    """The servers' CPU time per keyed Add with all filters in memory, in runs that alternate with those of --baseline."""
-    rate = benchmark.get_rate(150_000)
-    binaries = {"baseline": benchmark.options.baseline, "binary": benchmark.options.binary}
-    reports: dict[str, list[Report]] = {label: [] for label, binary in binaries.items() if binary}
-    for _ in range(RUN_COUNT):
+def run_tails(benchmark: Benchmark) -> list[str]:
+    """The tails of 1,024 shards, with history, against their common budget of 32 MiB on nodes of 512 MiB."""
+    rate = benchmark.get_rate(50_000)
+    tail_sizes: list[float] = []
+    with benchmark.start_cluster("--shards", 1024, "--memory-limit", "512MiB", has_history=True) as cluster:
+        report = cluster.run_load(
+            *ADDS_ONLY, "--rate", rate, "--duration", f"{benchmark.scale_seconds(60)}s",
+            on_second=lambda _: tail_sizes.append(cluster.read_max_metric("archive_tail_bytes") / MIB),
+        )
+        peak_mib = max(node.read_peak_resident_kib() for node in cluster.nodes) / KIB
+        return [
+            f"{report['write']['succeeded']} keyed writes at {rate}/s, p99 {report['write']['p99_ms']:.1f} ms: {describe_failures(report)}",
+            f"largest node's tails, MiB: {format_values(tail_sizes[::max(len(tail_sizes) // 10, 1)])}; at most {max(tail_sizes):.1f}",
+            f"largest node: peak RSS {peak_mib:.0f} MiB, {cluster.read_max_metric('archive_files'):.0f} files",
+            describe_resends(cluster),
+        ]
+
+
+def compare_cpu(benchmark: Benchmark, variants: dict[str, ClusterFactory]) -> list[str]:
+    """Run the variants alternately. The ratio is that of the last to the first."""
+    workload, rate = (TRANSFERS, benchmark.get_rate(100_000)) if benchmark.options.transfers else (ADDS_ONLY, benchmark.get_rate(150_000))
+    reports: dict[str, list[Report]] = {label: [] for label in variants}
+    for _ in range(benchmark.options.runs):
         for label, runs in reports.items():
-            # With few shards, each merges its files twice in a run.
-            with benchmark.start_cluster("--shards", 2 * NODE_COUNT, binary=binaries[label]) as cluster:
-                runs.append(cluster.run_load(*ADDS_ONLY, "--rate", rate, "--duration", f"{benchmark.scale_seconds(80)}s"))
+            with variants[label]() as cluster:
+                runs.append(cluster.run_load(*workload, "--rate", rate, "--duration", f"{benchmark.scale_seconds(80)}s"))
     costs = {label: [1e6 * run["cpu_cores"] / run["ops_per_second"] for run in runs] for label, runs in reports.items()}
     lines = [
         f"{label}: CPU us per write at {rate}/s: {format_values(costs[label], 2)}; p99 ms: {format_values([run['write']['p99_ms'] for run in runs])}; {describe_failures(*runs)}"
         for label, runs in reports.items()
     ]
-    if benchmark.options.baseline:
-        lines.append(f"ratio of the medians: {statistics.median(costs['binary']) / statistics.median(costs['baseline']):.3f}")
-    return lines
+    medians = [statistics.median(values) for values in costs.values()]
+    return [*lines, f"ratio of the medians: {medians[-1] / medians[0]:.3f}"] if len(medians) > 1 else lines
+
+
+def run_cpu(benchmark: Benchmark) -> list[str]:
+    """The servers' CPU time per keyed Add with all filters in memory, in runs that alternate with those of --baseline."""
+    binaries = {"baseline": benchmark.options.baseline, "binary": benchmark.options.binary}
+    return compare_cpu(benchmark, {label: partial(benchmark.start_cluster, *FEW_SHARDS, binary=binary) for label, binary in binaries.items() if binary})
+
+
+def run_history_cpu(benchmark: Benchmark) -> list[str]:
+    """The servers' CPU time per keyed Add, with history off and on."""
+    return compare_cpu(benchmark, {label: partial(benchmark.start_cluster, *FEW_SHARDS, has_history=label == "on") for label in ("off", "on")})
 
 
 def run_cold(benchmark: Benchmark) -> list[str]:
@@ -204,7 +245,7 @@ def run_cold(benchmark: Benchmark) -> list[str]:
             is_merged = cluster.wait_for_merges(30)
             filter_mib = [cluster.read_max_metric(series) / MIB for series in ("archive_filter_bytes", "archive_all_filter_bytes")]
             runs = []
-            for _ in range(RUN_COUNT):
+            for _ in range(benchmark.options.runs):
                 cluster.drop_page_cache()
                 runs.append(cluster.run_load(*MERCHANT, "--hot-rate", hot_rate, "--duration", f"{benchmark.scale_seconds(20)}s"))
         p99s = [run["hot"]["p99_ms"] for run in runs]
@@ -260,28 +301,60 @@ def run_month(benchmark: Benchmark) -> list[str]:
     ]
 
 
+def build_history_command(cluster: Cluster, *flags: object) -> list[str]:
+    """Compile bench/history, and return its command line."""
+    path = cluster.directory / "history.bin"
+    subprocess.run(["go", "build", "-buildvcs=false", "-o", path, "./history"], cwd=Path(__file__).parent.parent, check=True)
+    return list(map(str, (path, "-endpoints", cluster.nodes[0].url, *flags)))
+
+
 def run_history(benchmark: Benchmark) -> list[str]:
     """The last 50 changes of a key, and the catch-up of the feed, with 100 million changes of a million keys in 128 shards."""
     change_count = benchmark.scale_size(100e6)
     key_count = benchmark.scale_size(1e6)
     deadline = time.monotonic() + benchmark.options.fill_seconds
-    with benchmark.start_cluster("--history-retention", "720h", "--shards", max(benchmark.scale_size(128), 1)) as cluster:
+    with benchmark.start_cluster("--shards", max(benchmark.scale_size(128), 1), has_history=True) as cluster:
         cursor = cluster.run_command("export", "--sum", "--max-pause", "0s")["cursor"]
-        load = (*ADDS_ONLY, "--workload", "merchant", "--keys", key_count, "--rate", 0, "--concurrency", 4096, "--duration", "20s")
+        concurrency = max(benchmark.scale_size(16384), 1024)
+        load = (*ADDS_ONLY, "--workload", "merchant", "--keys", key_count, "--rate", 0, "--concurrency", concurrency, "--duration", "20s")
         reports: list[Report] = []
         stored_count = 0
         while stored_count < change_count and time.monotonic() < deadline:
             reports.append(cluster.run_load(*load))
             stored_count += reports[-1]["write"]["succeeded"] + reports[-1]["hot"]["succeeded"]
-        cluster.wait_for_merges(30)
+        is_merged = cluster.wait_for_merges(30)
         cluster.drop_page_cache()
-        flags = ["-endpoints", cluster.nodes[0].url, "-keys", key_count, "-cursor", cursor, "-changes", stored_count]
-        figures = subprocess.check_output(["go", "run", "./history", *map(str, flags)], cwd=Path(__file__).parent.parent, text=True)
+        command = build_history_command(cluster, "-keys", key_count, "-cursor", cursor, "-changes", stored_count)
+        figures = subprocess.check_output(command, text=True)
+        # The figures so far are kept if the restart fails.
+        print(figures, file=sys.stderr, flush=True)
         history_bytes = sum(node.read_metric("archive_history_bytes") for node in cluster.nodes) / REPLICA_COUNT
-    return [f"{stored_count} changes, {history_bytes / MIB:.0f} MiB in files: {describe_failures(*reports)}", *figures.splitlines()]
+        restart = measure_restart(cluster)
+    summary = f"{stored_count} changes, {history_bytes / MIB:.0f} MiB in files{'' if is_merged else ', STILL MERGING'}: {describe_failures(*reports)}"
+    return [summary, *figures.splitlines(), restart]
 
 
-CASES = {"hot-key": run_hot_key, "memory": run_memory, "cpu": run_cpu, "cold": run_cold, "month": run_month, "history": run_history}
+def run_feed(benchmark: Benchmark) -> list[str]:
+    """The delay of the feed while `wallet` runs at 750,000 operations/s."""
+    duration_s = benchmark.scale_seconds(60)
+    with benchmark.start_cluster(has_history=True) as cluster:
+        command = build_history_command(cluster, "-follow", f"{duration_s - 1}s")
+        consumers: list[subprocess.Popen[str]] = []
+
+        def start_consumer(second: int) -> None:
+            if not consumers:  # the keys are loaded by now
+                consumers.append(cluster.processes.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, text=True)))
+
+        load = ("--keys", benchmark.scale_size(500_000), "--rate", benchmark.get_rate(750_000), "--duration", f"{duration_s}s")
+        report = cluster.run_load(*load, on_second=start_consumer)
+        figures, _ = consumers[0].communicate()
+    return [f"{report['ops_per_second']:.0f} operations/s, write p99 {report['write']['p99_ms']:.1f} ms: {describe_failures(report)}", *figures.splitlines()]
+
+
+CASES = {
+    "hot-key": run_hot_key, "memory": run_memory, "tails": run_tails, "cpu": run_cpu, "cold": run_cold, "month": run_month,
+    "history": run_history, "history-cpu": run_history_cpu, "feed": run_feed,
+}
 
 
 def main() -> None:
@@ -291,8 +364,10 @@ def main() -> None:
     parser.add_argument("binary", help="the wqkv of the nodes")
     parser.add_argument("--generator", help="the wqkv that sends the load, if binary is an earlier release")
     parser.add_argument("--baseline", help="cpu: the wqkv to compare with")
-    parser.add_argument("--rate", type=float, help="keyed writes per second, in place of the case's default")
-    parser.add_argument("--seconds", type=int, help="hot-key, cpu, cold: the duration of each measured run, in place of the case's default")
+    parser.add_argument("--rate", type=float, help="keyed writes per second, or the operations of feed, in place of the case's default")
+    parser.add_argument("--seconds", type=int, help="hot-key, tails, cpu, cold, history-cpu, feed: the duration of each measured run, in place of the case's default")
+    parser.add_argument("--runs", type=int, default=3, help="cpu, cold, history-cpu: the runs of each variant")
+    parser.add_argument("--transfers", action="store_true", help="cpu, history-cpu: send keyed transfers in place of Adds")
     parser.add_argument("--key-count", type=int, help="cold: the keys to store first, in place of 10 million")
     parser.add_argument("--fill-seconds", type=float, default=420, help="hot-key, memory, cold, history: the time after which no further keys are added")
     parser.add_argument("--retention-days", type=float, help="month: a finite idempotency_retention, in its days")

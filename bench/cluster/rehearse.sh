@@ -7,6 +7,7 @@ if (($# != 4)); then
   exit 2
 fi
 wqkv=$1 plan=$2 storage_count=$3 generator_count=$4
+observer_count=2
 base_port=${BASE_PORT:-7400}
 script_directory=$(cd "$(dirname "$0")" && pwd)
 directory=$(mktemp -d)
@@ -18,7 +19,7 @@ for ((index = 0; index < storage_count * ${NODES_PER_MACHINE:-1}; index++)); do 
 "$wqkv" certs --dir "$directory/certs" --client admin=admin "${node_flags[@]}" >/dev/null
 
 pids=()
-for ((index = 0; index < storage_count + generator_count; index++)); do
+for ((index = 0; index < storage_count + generator_count + observer_count; index++)); do
   "$directory/largerun" run --plan "$plan" --wqkv "$wqkv" --index $index --storage-machines "$storage_count" --generators "$generator_count" \
     --base-port "$base_port" --zone "z$((index % 3))" --certificates "$directory/certs" \
     --data "$directory/data" --output "$directory/output/$index" --reweight-script "$script_directory/force_reweights.py" &

@@ -1,5 +1,5 @@
-// Command history times statements and the catch-up of the feed, on a cluster that `wqkv bench` has filled.
-// The case "history" of bench/archive/run.py runs it.
+// Command history times statements and the feed, on a cluster that `wqkv bench` fills.
+// The cases "history" and "feed" of bench/archive/run.py run it.
 package main
 
 import (
@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"bunting.example/wqkv/client"
 )
@@ -26,15 +28,25 @@ func main() {
 	hotKey := flag.String("hot-key", "bench/merchant", "the merchant's key")
 	cursor := flag.String("cursor", "", "the cursor from which the feed catches up")
 	changeCount := flag.Int("changes", 0, "the number of changes after the cursor to receive")
+	catchUpDuration := flag.Duration("catch-up", 10*time.Second, "the longest catch-up through each interface")
+	followDuration := flag.Duration("follow", 0, "only measure the delay of new changes, for this long")
 	flag.Parse()
 	ctx := context.Background()
 	store, err := client.New(ctx, client.Config{Endpoints: strings.Split(*endpoints, ",")})
 	if err != nil {
 		log.Fatal(err)
 	}
+	if *followDuration > 0 {
+		timeDelays(ctx, store, *followDuration)
+		return
+	}
 	timeStatements(ctx, store, "ordinary keys", func() string { return fmt.Sprintf("account/%08d", rand.IntN(*keyCount)) })
 	timeStatements(ctx, store, "the merchant", func() string { return *hotKey })
-	timeFeed(ctx, store, *cursor, *changeCount)
+	timeStatements(ctx, store, "keys without any", func() string { return fmt.Sprint("unused/", rand.Uint64()) })
+	url, _, _ := strings.Cut(*endpoints, ",")
+	timeCatchUp("the Go client", countWithClient(ctx, store, *cursor), *changeCount, *catchUpDuration)
+	timeCatchUp("gRPC", countWithGRPC(ctx, url, *cursor), *changeCount, *catchUpDuration)
+	timeCatchUp("JSON lines", countWithJSON(ctx, url, *cursor), *changeCount, *catchUpDuration)
 }
 
 // readStatement returns the last changes of key, and fails unless they add up.
@@ -71,17 +83,24 @@ func timeStatements(ctx context.Context, store *client.Client, label string, dra
 		float64(changeCount)/statementCount, durations[statementCount/2], durations[statementCount*99/100], durations[statementCount-1])
 }
 
-func timeFeed(ctx context.Context, store *client.Client, cursor string, expectedCount int) {
+// timeDelays measures from the time of each change, which the leader reads before it proposes. The nodes must share this machine's clock.
+func timeDelays(ctx context.Context, store *client.Client, duration time.Duration) {
+	delaysMs := hdrhistogram.New(1, time.Hour.Milliseconds(), 3)
 	start := time.Now()
-	receivedCount := 0
-	for response, err := range store.Watch(ctx, client.WatchRequest{Cursor: cursor}) {
+	for response, err := range store.Watch(ctx, client.WatchRequest{}) {
 		if err != nil {
 			log.Fatal(err)
 		}
-		receivedCount += len(response.Changes)
-		if receivedCount >= expectedCount {
+		now := time.Now()
+		for _, change := range response.Changes {
+			if err := delaysMs.RecordValue(now.Sub(change.Time).Milliseconds()); err != nil {
+				log.Fatal(err)
+			}
+		}
+		if now.Sub(start) > duration {
 			break
 		}
 	}
-	fmt.Printf("one consumer: %d changes at %.0f/s\n", receivedCount, float64(receivedCount)/time.Since(start).Seconds())
+	fmt.Printf("the delay of %d changes: p50 %d ms, p99 %d ms, max %d ms\n",
+		delaysMs.TotalCount(), delaysMs.ValueAtQuantile(50), delaysMs.ValueAtQuantile(99), delaysMs.Max())
 }

@@ -10,11 +10,13 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/command"
+	injection "bunting.example/wqkv/internal/daemon/fault"
 )
 
 const (
 	hotKey           = "merchant/1"
 	hotRate          = 5000
+	maxHotRatio      = 1.3
 	reweightInterval = 0.1 // seconds
 )
 
@@ -25,30 +27,43 @@ func (r *run) startHotClients(processCount, seconds int, arguments ...string) *l
 	}, arguments...)...)
 }
 
-func measureHotKey(r *run) error {
-	const processCount, reweightSecond, slowSecond, lastSecond = 48, faultSecond, 2 * faultSecond, 3*faultSecond + 1
-	rate, err := r.chooseRate(defaultLoadFraction)
-	if err != nil {
-		return err
+// measureHotKey reweights the hot key's shard, and then applies the fault that selectFault returns for its leader.
+func measureHotKey(selectFault func(leader string) injector) func(*run) error {
+	return func(r *run) error {
+		const processCount, reweightSecond, slowSecond, lastSecond = 48, faultSecond, 2 * faultSecond, 3*faultSecond + 1
+		rate, err := r.chooseRate(defaultLoadFraction)
+		if err != nil {
+			return err
+		}
+		r.chooseOrigin(processCount)
+		hot, wallet := r.startHotClients(processCount, lastSecond, "--hot-rate", fmt.Sprint(hotRate)), r.startWalletAt(rate, lastSecond)
+		r.scheduleHotReweights(reweightSecond, slowSecond, lastSecond, func(leader string) error { return selectFault(leader)(r, lastSecond) })
+		if err := r.finishRun(hot, wallet); err != nil {
+			return err
+		}
+		fixed := printInterval("fixed", hot, 0, reweightSecond)
+		reweighted := printInterval("reweight", hot, reweightSecond, slowSecond-1)
+		onset := printInterval("onset", hot, slowSecond, slowSecond+1)
+		slowed := printInterval("slowed", hot, slowSecond+1, lastSecond)
+		others := printInterval("others", wallet, 0, reweightSecond)
+		othersReweightedMs, othersSlowedMs := wallet.summarize(reweightSecond, slowSecond-1).Write.P99Ms, wallet.summarize(slowSecond+1, lastSecond).Write.P99Ms
+		r.printHotReweights(reweightSecond, slowSecond, lastSecond)
+		checkNoFailure(hot, wallet)
+		checkRatio("hot p99, reweighted", reweighted.Hot.P99Ms, 2, fixed.Hot.P99Ms)
+		checkRatio("hot p99, reweighted and slowed", slowed.Hot.P99Ms, 2, fixed.Hot.P99Ms)
+		checkRatio("other keys' write p99, reweighted", othersReweightedMs, 1.5, others.Write.P99Ms)
+		checkRatio("other keys' write p99, slowed", othersSlowedMs, 1.5, others.Write.P99Ms)
+		checkAtMost("hot p99 / others', reweighted", reweighted.Hot.P99Ms/othersReweightedMs, maxHotRatio)
+		checkAtMost("hot p99 / others', first second", onset.Hot.P99Ms/wallet.summarize(slowSecond, slowSecond+1).Write.P99Ms, maxHotRatio)
+		checkAtMost("hot p99 / others', slowed", slowed.Hot.P99Ms/othersSlowedMs, maxHotRatio)
+		return nil
 	}
-	r.chooseOrigin(processCount)
-	hot, wallet := r.startHotClients(processCount, lastSecond, "--hot-rate", fmt.Sprint(hotRate)), r.startWalletAt(rate, lastSecond)
-	r.scheduleHotReweights(reweightSecond, slowSecond, lastSecond, func(leader string) error { return r.setFault(delayOutbound(grayDelay, leader)) })
-	if err := r.finishRun(hot, wallet); err != nil {
-		return err
-	}
-	fixed := printInterval("fixed", hot, 0, reweightSecond)
-	reweighted := printInterval("reweight", hot, reweightSecond, slowSecond-1)
-	printInterval("onset", hot, slowSecond, slowSecond+1)
-	slowed := printInterval("slowed", hot, slowSecond+1, lastSecond)
-	others := printInterval("others", wallet, 0, reweightSecond)
-	r.printHotReweights(reweightSecond, slowSecond, lastSecond)
-	checkNoFailure(hot, wallet)
-	checkRatio("hot p99, reweighted", reweighted.Hot.P99Ms, 2, fixed.Hot.P99Ms)
-	checkRatio("hot p99, reweighted and slowed", slowed.Hot.P99Ms, 2, fixed.Hot.P99Ms)
-	checkRatio("other keys' write p99, reweighted", wallet.summarize(reweightSecond, slowSecond-1).Write.P99Ms, 1.5, others.Write.P99Ms)
-	checkRatio("other keys' write p99, slowed", wallet.summarize(slowSecond+1, lastSecond).Write.P99Ms, 1.5, others.Write.P99Ms)
-	return nil
+}
+
+func delayHotLeader(leader string) injector { return injectFault(delayOutbound(grayDelay, leader)) }
+
+func stallHotLeader(leader string) injector {
+	return stallNodes(injection.StallPattern{Percent: 20, Duration: injection.DefaultDurationRange}, leader)
 }
 
 func (r *run) getHotShardStatus(second float64) *wqkvv1.ShardStatus {

@@ -1,10 +1,6 @@
 package main
 
-import (
-	"fmt"
-
-	injection "bunting.example/wqkv/internal/daemon/fault"
-)
+import "fmt"
 
 // measureHotTransfer stalls the merchant's leader, which as one node of seven also leads a seventh of the payers.
 func measureHotTransfer(r *run) error {
@@ -14,7 +10,7 @@ func measureHotTransfer(r *run) error {
 		"--hot-key", hotKey, "--key-prefix", "payer/", "--rate", fmt.Sprint(hotRate))
 	wallet := r.startWalletAt(r.getTailRate(), lastSecond)
 	r.scheduleHotReweights(reweightSecond, stallSecond, lastSecond, func(leader string) error {
-		return stallNodes(injection.StallPattern{Percent: 20, Duration: injection.DefaultDurationRange}, leader)(r, lastSecond)
+		return stallHotLeader(leader)(r, lastSecond)
 	})
 	if err := r.finishRun(payments, wallet); err != nil {
 		return err

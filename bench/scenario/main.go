@@ -27,14 +27,14 @@ type options struct {
 	// rate is in operations per second; 0 selects the case's fraction of the measured saturation.
 	rate float64
 	// replicaCounts and rates are run in every combination, which sets settings.ReplicaCount and rate.
-	replicaCounts          []uint
-	rates                  []float64
-	nodeCount, repeatCount int
-	isShort, hasEqualVotes bool
-	keyCount               int
-	seconds                int
-	flapPeriod             time.Duration
-	serverCPUs             string
+	replicaCounts           []uint
+	rates                   []float64
+	nodeCount, repeatCount  int
+	isShort, hasEqualVotes  bool
+	keyCount                int
+	seconds, archiveSeconds int
+	flapPeriod              time.Duration
+	serverCPUs              string
 	overloadOptions
 
 	basePort                        int
@@ -67,6 +67,7 @@ func parseOptions() *options {
 	pflag.Float64SliceVar(&o.rates, "rate", []float64{0}, "operations per second; each case runs at each; 0: the case's own rate or fraction of saturation")
 	pflag.IntVar(&o.keyCount, "keys", 100_000, "number of accounts")
 	pflag.IntVar(&o.seconds, "seconds", 0, "length of the healthy and flapping cases, and of an overload; 0: 600, 300 and 6")
+	pflag.IntVar(&o.archiveSeconds, "archive-seconds", 0, "saturate the cluster with idempotency keys for this long before an onset, whose writes then have keys too")
 	pflag.DurationVar(&o.flapPeriod, "flap-period", 10*time.Second, "length of each slow and each healthy phase of the flapping case")
 	pflag.StringVar(&o.serverCPUs, "server-cpus", "", "CPU `list` for taskset, shared by all nodes; the clients get the other CPUs; empty: no pinning")
 	o.addOverloadFlags()
@@ -119,8 +120,8 @@ func runCommand(ctx context.Context) (err error) {
 		return err
 	case len(selected) == 0:
 		return errors.New("expected at least one case; see --list")
-	case o.flapPeriod <= 0 || o.seconds < 0:
-		return errors.New("--flap-period must be positive, and --seconds not negative")
+	case o.flapPeriod <= 0 || min(o.seconds, o.archiveSeconds) < 0:
+		return errors.New("--flap-period must be positive, and --seconds and --archive-seconds not negative")
 	case o.seconds != 0 && o.seconds <= 2*settleSeconds && slices.ContainsFunc(selected, func(s scenario) bool { return s.pattern == nil }):
 		return fmt.Errorf("--seconds must be 0 or above %d, except for an overload", 2*settleSeconds)
 	}

@@ -28,6 +28,12 @@ func (w *wallet) buildHandler() http.Handler {
 	mux.Handle("PUT /accounts/{name}/payments/{id}", handleJSON(w.submitPayment))
 	mux.Handle("PUT /accounts/{name}/payments/{id}/capture", handleJSON(w.capturePayment))
 	mux.Handle("PUT /accounts/{name}/payments/{id}/void", handleJSON(w.voidPayment))
+	mux.Handle("PUT /accounts/{name}/deposits/{id}", handleJSON(w.deposit))
+	mux.Handle("PUT /accounts/{name}/orders/{merchant}/{id}", handleJSON(w.openOrder))
+	mux.Handle("PUT /accounts/{name}/orders/{merchant}/{id}/checkout", handleJSON(w.checkOut))
+	mux.Handle("PUT /accounts/{name}/orders/{merchant}/{id}/refunds/{refund}", handleJSON(w.refund))
+	mux.Handle("PUT /accounts/{name}/exchanges/{id}", handleJSON(w.exchange))
+	mux.Handle("PUT /accounts/{name}/freezes/{id}", handleJSON(w.freeze))
 	return mux
 }
 

@@ -1,4 +1,4 @@
-// Wallet is an HTTP service with accounts, payments and holds that take effect exactly once.
+// Wallet is an HTTP service with accounts, payments, holds, checkouts, refunds and exchanges that take effect exactly once.
 package main
 
 import (
@@ -17,10 +17,15 @@ import (
 func main() {
 	endpoints := flag.String("endpoints", "127.0.0.1:7400,127.0.0.1:7401", "comma-separated addresses of wqkv nodes")
 	listenAddress := flag.String("listen", "127.0.0.1:8080", "address of this service")
+	assets := flag.String("assets", "USD,EUR", "comma-separated currencies")
 	flag.Parse()
 
-	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	store, err := client.New(ctx, client.Config{Endpoints: strings.Split(*endpoints, ",")})
+	service := &wallet{store}
+	if err == nil {
+		err = service.createOwnAccounts(ctx, strings.Split(*assets, ","))
+	}
 	cancel()
 	if err != nil {
 		log.Fatal(err)
@@ -31,7 +36,6 @@ func main() {
 	}
 	fmt.Printf("http://%s\n", listener.Addr())
 
-	service := &wallet{store}
 	server := &http.Server{Handler: service.buildHandler(), ReadTimeout: 10 * time.Second}
 	log.Fatal(server.Serve(listener))
 }

@@ -6,7 +6,6 @@ package main
 import (
 	"fmt"
 	"net/http"
-	"strconv"
 	"time"
 
 	"bunting.example/wqkv/client"
@@ -35,7 +34,9 @@ type datedOrder struct {
 type signupOrder struct {
 	datedOrder
 	// ID differs for each opening of an account, because the outcome of an earlier one outlives the account.
-	ID      string `json:"id"`
+	ID string `json:"id"`
+	// With an Asset, the balance starts at 0 and changes only by payments. Without one it is a plain key with this Balance.
+	Asset   string `json:"asset"`
 	Balance int64  `json:"balance"`
 }
 
@@ -57,25 +58,35 @@ type captureOrder struct {
 }
 
 type outcome struct {
-	Applied bool          `json:"applied"`
-	Reason  client.Reason `json:"reason,omitempty"`
+	Applied        bool          `json:"applied"`
+	Reason         client.Reason `json:"reason,omitempty"`
+	FailedLegIndex int           `json:"failed_leg_index,omitempty"`
 }
 
 func getAccountKey(request *http.Request) string { return accountPrefix + request.PathValue("name") }
 
 func buildOutcome(result client.WriteResult, err error) (outcome, error) {
-	return outcome{result.Applied, result.Reason}, err
+	return outcome{result.Applied, result.Reason, result.FailedLegIndex}, err
 }
 
 func (w *wallet) createAccount(request *http.Request, order signupOrder) (account, error) {
 	opened := account{order.Balance}
-	if order.ID == "" || order.Balance < 0 {
-		return opened, fmt.Errorf("%w: id is %q and balance is %d, expected an ID and 0 or more", errInvalid, order.ID, order.Balance)
+	if order.ID == "" || order.Balance < 0 || order.Asset != "" && order.Balance != 0 {
+		return opened, fmt.Errorf("%w: id is %q and balance is %d, expected an ID and 0 or, without an asset, more", errInvalid, order.ID, order.Balance)
 	}
 	// With the idempotency key, a repeat after a lost answer succeeds too.
-	result, err := w.store.Put(request.Context(), client.PutRequest{
-		Key: getAccountKey(request), Balance: &order.Balance, IdempotencyKey: "signup/" + order.ID, FirstSentAt: order.CreatedAt,
-	})
+	key, idempotencyKey := getAccountKey(request), "signup/"+order.ID
+	var result client.WriteResult
+	var err error
+	if order.Asset != "" {
+		result, err = w.store.CreateAccount(request.Context(), client.CreateAccountRequest{
+			Key: key, Asset: order.Asset, IdempotencyKey: idempotencyKey, FirstSentAt: order.CreatedAt,
+		})
+	} else {
+		result, err = w.store.Put(request.Context(), client.PutRequest{
+			Key: key, Balance: &order.Balance, IdempotencyKey: idempotencyKey, FirstSentAt: order.CreatedAt,
+		})
+	}
 	if err == nil && !result.Applied {
 		err = fmt.Errorf("%w: account %q exists", errConflict, request.PathValue("name"))
 	}
@@ -89,8 +100,11 @@ func (w *wallet) readAccount(request *http.Request, _ struct{}) (account, error)
 	} else if !entry.Found {
 		return account{}, fmt.Errorf("account %q: %w", request.PathValue("name"), errNotFound)
 	}
-	balance, err := strconv.ParseInt(string(entry.Value), 10, 64)
-	return account{balance}, err
+	balance, isBalance := entry.GetBalance()
+	if !isBalance {
+		return account{}, fmt.Errorf("%w: account %q has no balance", errConflict, request.PathValue("name"))
+	}
+	return account{balance}, nil
 }
 
 func getIdempotencyKey(request *http.Request) string { return paymentPrefix + request.PathValue("id") }

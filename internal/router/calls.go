@@ -26,6 +26,16 @@ func (r *Router) SubmitAs(caller CallerID, shard quorum.ShardID, request *comman
 	r.submit(shard, request, deadline, core.Options{Caller: caller, CanRelay: true}, callback)
 }
 
+// SubmitCredit is Submit with the default timeout. For isOverdue, see core.Options.
+func (r *Router) SubmitCredit(shard quorum.ShardID, credit *command.Command, isOverdue bool, callback Callback) {
+	r.submit(shard, credit, time.Time{}, core.Options{CanRelay: true, IsOverdue: isOverdue}, callback)
+}
+
+// SubmitOrDefer is SubmitAs. But if canDefer is set and the shard's queue is full, it returns false and never calls callback.
+func (r *Router) SubmitOrDefer(caller CallerID, shard quorum.ShardID, request *command.Command, deadline time.Time, canDefer bool, callback Callback) bool {
+	return r.submit(shard, request, deadline, core.Options{Caller: caller, CanRelay: true, CanDefer: canDefer}, callback) != core.DeferredHandle
+}
+
 // SubmitRelayed is SubmitAs for a request that arrived with wire.FlagRelay. It is
 // never relayed again, so relays cannot form a loop.
 func (r *Router) SubmitRelayed(caller CallerID, shard quorum.ShardID, request *command.Command, deadline time.Time, callback Callback) {

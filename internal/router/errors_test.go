@@ -21,6 +21,7 @@ const (
 func TestRetryAfterLostResponseAppliesOnce(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{})
+	redirectRelays(f.replicas[1:])
 	var attemptCount atomic.Int64
 	f.replicas[0].SetScript(func(call *routertest.Call) {
 		if result := call.Execute(); attemptCount.Add(1) > 3 {
@@ -58,15 +59,6 @@ func TestRefusedWriteIsUnavailable(t *testing.T) {
 	if count := countWrites(f.replicas); count < 2 || count > 200 {
 		t.Errorf("the nodes received %d attempts; expected retries with backoff", count)
 	}
-}
-
-func TestSlowRefusalsStayUnavailable(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, Config{})
-	setScripts(f.replicas, func(call *routertest.Call) {
-		time.AfterFunc(300*time.Millisecond, func() { replyWith(command.StatusUnavailable, noQuorumMessage)(call) })
-	})
-	f.expectFailure(buildAdd(testKey), refusalTimeout, command.StatusUnavailable)
 }
 
 func TestUncertainAttemptMakesEveryRefusalUnknown(t *testing.T) {

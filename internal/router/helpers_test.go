@@ -24,10 +24,12 @@ type fixture struct {
 	replicas []*routertest.Node // of testKey, the initial leader first
 }
 
-func newFixture(t testing.TB, config Config) *fixture {
+func newFixture(t testing.TB, config Config) *fixture { return newFixtureWithEndpoints(t, config, 7) }
+
+func newFixtureWithEndpoints(t testing.TB, config Config, endpointCount int) *fixture {
 	f := &fixture{t: t, cluster: routertest.NewCluster(t, 7, 128)}
 	f.replicas = f.cluster.ListReplicas(testKey)
-	config.Endpoints = f.cluster.ListEndpoints()
+	config.Endpoints = f.cluster.ListEndpoints()[:endpointCount]
 	if config.Timeout == 0 {
 		config.Timeout = 20 * time.Second
 	}
@@ -117,6 +119,14 @@ func interceptCalls(node *routertest.Node) <-chan *routertest.Call {
 	calls := make(chan *routertest.Call, 4096)
 	node.SetScript(func(call *routertest.Call) { calls <- call })
 	return calls
+}
+
+// redirectRelays keeps nodes from completing a write for a leader that looks cut off, as on a loaded machine.
+func redirectRelays(nodes []*routertest.Node) {
+	setScripts(nodes, func(call *routertest.Call) {
+		call.Request.Flags &^= command.SessionRelay
+		call.Reply(call.Execute())
+	})
 }
 
 func countWrites(nodes []*routertest.Node) (total int64) {

@@ -24,8 +24,7 @@ func (r *Router) LocateShard(ctx context.Context, shard quorum.ShardID) (Locatio
 		return Location{}, err
 	}
 	var responder quorum.NodeID
-	// Unlike a Get, a Scan needs no key of the shard.
-	result, err := r.do(ctx, shard, &command.Command{Kind: command.Scan, Scan: command.ScanArguments{Limit: 1}}, core.Options{Responder: &responder})
+	result, err := r.do(ctx, shard, command.BuildProbe(), core.Options{Responder: &responder})
 	if err != nil {
 		return Location{}, err
 	}

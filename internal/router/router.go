@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/network/identity"
 	"bunting.example/wqkv/internal/network/transport"
@@ -67,6 +69,7 @@ type Router struct {
 	batchWindow   *batchWindow
 	batchQueue    *batchQueue
 	stoppedShards stoppedShardCache
+	watchPool     *semaphore.Weighted
 }
 
 // New returns a Router. It does no I/O: the map is fetched by LoadMap or by the
@@ -82,6 +85,7 @@ func New(config Config) *Router {
 		startTime:    time.Now(),
 		tickRequests: make(chan struct{}, 1),
 		batchWindow:  newBatchWindow(),
+		watchPool:    semaphore.NewWeighted(watchPoolBytes),
 	}
 	r.batchQueue = &batchQueue{window: r.batchWindow, maxQueuedCalls: config.MaxInFlight, keyLimit: maxActiveBatchKeys}
 	r.ctx, r.cancel = context.WithCancel(context.Background())

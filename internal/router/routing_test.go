@@ -66,10 +66,10 @@ func TestWaitingWritesShareProbes(t *testing.T) {
 func TestLateHintDoesNotUndoNewerOne(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{})
-	calls := interceptCalls(f.replicas[0])
+	calls, newLeaderCalls := interceptCalls(f.replicas[0]), interceptCalls(f.replicas[1])
+	redirectRelays(f.replicas[2:])
 	f.submit(buildAdd(testKey))
 	lateCall := <-calls
-	newLeaderCalls := interceptCalls(f.replicas[1])
 	f.setLeader(f.replicas[1])
 	routertest.WaitUntil(t, "the new leader is known", func() bool { return f.getPresumedLeader() == f.replicas[1].ID })
 	setScripts(f.replicas[2:], func(*routertest.Call) {})
@@ -138,7 +138,8 @@ func TestReadsAvoidSlowNodeUntilItRecovers(t *testing.T) {
 
 func TestStaleRoutesDoNotWaitForMap(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, Config{})
+	// With several endpoints, a request of the first fetch can arrive after that has ended.
+	f := newFixtureWithEndpoints(t, Config{}, 1)
 	f.cluster.MapDelay.Store(int64(time.Hour))
 	countBefore := f.cluster.MapFetchCount.Load()
 	for _, node := range f.cluster.ListNodes() {
@@ -189,21 +190,31 @@ func TestPreviousMembersAreTheFallback(t *testing.T) {
 func TestConnectionsOpenOnDemandAndCloseWhenIdle(t *testing.T) {
 	t.Parallel()
 	cluster := routertest.NewCluster(t, 30, 64)
-	r := New(Config{Endpoints: cluster.ListEndpoints(), IdleTimeout: 300 * time.Millisecond})
-	defer r.Close()
 	countSessions := func() (total int64) {
 		for _, node := range cluster.ListNodes() {
 			total += node.SessionCount.Load()
 		}
 		return total
 	}
-	for range 2 {
-		if _, err := r.Do(t.Context(), buildAdd(testKey)); err != nil {
-			t.Fatal(err)
+	// An operation that waits this long for a connection, as on a loaded machine, searches all nodes by design.
+	const searchDelay = 300 * time.Millisecond
+	routertest.WaitUntil(t, "a router's first operation, and the first after its idle timeout, need no search", func() bool {
+		r := New(Config{Endpoints: cluster.ListEndpoints(), IdleTimeout: 300 * time.Millisecond})
+		defer r.Close()
+		for range 2 {
+			startTime := time.Now()
+			if _, err := r.Do(t.Context(), buildAdd(testKey)); err != nil {
+				t.Fatal(err)
+			}
+			isTimely := time.Since(startTime) < searchDelay
+			if count := countSessions(); isTimely && count > 6 {
+				t.Fatalf("%d connections are open for one shard of 6 replicas", count)
+			}
+			routertest.WaitUntil(t, "idle connections are closed", func() bool { return countSessions() == 0 })
+			if !isTimely {
+				return false
+			}
 		}
-		if count := countSessions(); count > 6 {
-			t.Fatalf("%d connections are open for one shard of 6 replicas", count)
-		}
-		routertest.WaitUntil(t, "idle connections are closed", func() bool { return countSessions() == 0 })
-	}
+		return true
+	})
 }

@@ -59,7 +59,9 @@ func TestCaptureCarriesWallClockFromVersion5(t *testing.T) {
 				if err := request.Decode(call.Request.Body); err != nil {
 					t.Error(err)
 				}
-				sentAtMs.Store(request.Capture.SentAtMs)
+				if request.Kind == command.Capture { // a slow dial also causes probes
+					sentAtMs.Store(request.Capture.SentAtMs)
+				}
 				call.Reply(command.Result{})
 			})
 		}

@@ -18,8 +18,6 @@ import (
 const (
 	// MaxWatchPartitionCount bounds WatchRequest.PartitionCount.
 	MaxWatchPartitionCount = 1 << 16
-	// WatchWindowBytes bounds the limits of the pages that one Watch has requested and not delivered.
-	WatchWindowBytes = 2 << 20
 	// maxConsecutivePages lets a shard use up one pass over a file before the other shards have their turn.
 	maxConsecutivePages = 16
 	// pageGrowthFactor raises the limit of a page after one that was too small.
@@ -84,8 +82,9 @@ type watchCall struct {
 	// queue has the shards that wait for room in the window. continued has those whose turn goes on, and comes first.
 	queue, continued []*watchedShard
 	// results has room for all requests in flight, because a callback must not block.
-	results                 chan *watchResult
-	windowBytes, probeCount int
+	results    chan *watchResult
+	window     watchWindow
+	probeCount int
 	// No change is read while unstartedCount shards lack a point, so that the first cursor precedes every change.
 	unstartedCount int
 	snapshotCount  int
@@ -108,10 +107,12 @@ func (r *Router) Watch(ctx context.Context, request WatchRequest, deliver func(*
 		return err
 	}
 	w := &watchCall{router: r, caller: GetCaller(ctx), deliver: deliver}
-	w.results = make(chan *watchResult, WatchWindowBytes/command.MinFeedPageBytes+maxWatchProbes)
 	if err := w.openCursor(clusterMap, request); err != nil {
 		return err
 	}
+	w.results = make(chan *watchResult, len(w.shards)+maxWatchProbes)
+	w.window = newWatchWindow(r.watchPool, len(w.shards))
+	defer w.window.releaseAll()
 	return w.run(ctx)
 }
 
@@ -237,10 +238,9 @@ func (w *watchCall) startReads() {
 			arguments := command.ReadFeedArguments{
 				FeedProgress: *shard.progress, FirstHash: w.cursor.Filter.FirstHash, LastHash: w.cursor.Filter.LastHash, PageBytes: shard.pageBytes,
 			}
-			if w.windowBytes+shard.pageBytes > WatchWindowBytes {
+			if !w.window.tryReserve(shard.pageBytes) {
 				return
 			}
-			w.windowBytes += shard.pageBytes
 			shard.isOutdated = false
 			request := arguments.BuildCommand([]byte(w.cursor.Filter.Prefix))
 			w.submitRequest(shard.id, &request, time.Time{}, &watchResult{shard: shard})
@@ -264,7 +264,7 @@ func (w *watchCall) handleResult(result *watchResult) *Error {
 		w.handleProbeResult(result)
 		return nil
 	}
-	w.windowBytes -= shard.pageBytes
+	w.window.release(shard.pageBytes)
 	shard.isScheduled = false
 	if result.Status != command.StatusOK {
 		return w.handleFailedRead(result)
@@ -317,7 +317,7 @@ func (w *watchCall) scheduleNextPage(shard *watchedShard, page *command.FeedPage
 	isTurnContinued := page.HasMore && shard.pageBytes == command.LargeFeedPageBytes && shard.pageCount < maxConsecutivePages
 	shard.isBehind = page.HasMore
 	switch {
-	case page.Next.InSnapshot:
+	case page.Next.InSnapshot, page.HasMore && len(page.Changes) == 0: // the next change is in a file, or is large
 		shard.pageBytes = command.LargeFeedPageBytes
 	case page.HasMore:
 		shard.pageBytes = min(pageGrowthFactor*shard.pageBytes, command.LargeFeedPageBytes)

@@ -62,6 +62,7 @@ func (r *run) startLoad() {
 		{1, 10 * time.Millisecond, r.transferToSink},
 		{12, 60 * time.Millisecond, r.openAndCloseHold},
 		{24, 60 * time.Millisecond, r.readKey},
+		{48, 200 * time.Millisecond, r.readPopularKey},
 		{2, 20 * time.Millisecond, r.readSinkThenSource},
 		{2, 200 * time.Millisecond, r.readBatch},
 		{1, time.Second, r.scanRegisters},
@@ -149,6 +150,11 @@ func (r *run) repeatOldWrite() {
 func (r *run) readKey() {
 	keys := pickRandom([][]string{registerKeys, registerKeys, registerKeys, tallyKeys, tallyKeys, accountKeys, accountKeys, counterKeys})
 	r.sendAnywhere(record.Request{Method: record.Get, Key: pickSkewed(keys)})
+}
+
+// readPopularKey has enough callers in one client that they share requests whenever the key's shard is late.
+func (r *run) readPopularKey() {
+	r.send(r.targets.goClient, record.Request{Method: record.Get, Key: tallyKeys[0]}, pickTimeout())
 }
 
 func (r *run) readBatch() {

@@ -30,9 +30,13 @@ const (
 type options struct {
 	binary, releasedBinary, outputDirectory string
 	seed                                    uint64
-	phasePattern                            *regexp.Regexp
-	shardCount                              int
+	phasePattern, skippedPattern            *regexp.Regexp
+	shardCount, nodeCount                   int
 	killsDuringRaise                        bool
+}
+
+func (o *options) includesPhase(name string) bool {
+	return o.phasePattern.MatchString(name) && !o.skippedPattern.MatchString(name)
 }
 
 func main() {
@@ -48,19 +52,25 @@ func runMain() (err error) {
 	flag.StringVar(&o.outputDirectory, "output", "", "new directory for the records, logs and report (default: a temporary one)")
 	flag.Uint64Var(&o.seed, "seed", rand.Uint64N(1e6), "selects the failing nodes; it does not fix the timing")
 	flag.IntVar(&o.shardCount, "shards", 12, "data shards of each cluster")
+	flag.IntVar(&o.nodeCount, "nodes", 0, "nodes of the main cluster, up to 190 (default: one more than the replicas)")
 	flag.BoolVar(&o.killsDuringRaise, "kill-during-raise", false, "kill and restart nodes while the upgrade raises the protocol version")
 	replicaCounts := flag.String("replicas", "5,6,7", "replica counts, each of which gets its own cluster")
 	phasePattern := flag.String("phases", "", "regular expression for the phases to run; a promise without evidence then fails")
+	skippedPattern := flag.String("skip", "^$", "regular expression for the phases to omit; a promise without evidence is then reported as SKIP")
 	recordPath := flag.String("judge", "", "only judge this saved record")
 	flag.Parse()
+	needsEvidence := *skippedPattern == "^$"
 	if *recordPath != "" {
 		saved, err := record.Load(*recordPath)
 		if err != nil {
 			return err
 		}
-		return writeReport(os.Stdout, []*record.Record{saved})
+		return writeReport(os.Stdout, []*record.Record{saved}, needsEvidence)
 	}
 	if o.phasePattern, err = regexp.Compile(*phasePattern); err != nil {
+		return err
+	}
+	if o.skippedPattern, err = regexp.Compile(*skippedPattern); err != nil {
 		return err
 	}
 	var records []*record.Record
@@ -84,7 +94,7 @@ func runMain() (err error) {
 	}
 	group.Wait()
 	var report strings.Builder
-	err = writeReport(&report, records)
+	err = writeReport(&report, records, needsEvidence)
 	fmt.Print(report.String())
 	return errors.Join(err, os.WriteFile(filepath.Join(o.outputDirectory, "report.txt"), []byte(report.String()), 0o644))
 }
@@ -106,7 +116,7 @@ func (o *options) prepareFiles() (err error) {
 			return err
 		}
 	}
-	if o.phasePattern.MatchString("upgrade") {
+	if o.includesPhase("upgrade") {
 		o.releasedBinary, err = cluster.BuildRelease(repositoryRoot, releasedCommit, o.outputDirectory)
 	}
 	return err

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 	"time"
 
@@ -28,6 +29,7 @@ func (r *run) listPhases() []phase {
 		{"split", r.splitNetwork},
 		{"one-way-links", r.dropRandomLinks},
 		{"slow-network", func() error { return r.slowOneNode(&api.SetFaultRequest{NetworkDelay: delay}) }},
+		{"slow-answers", r.delayAnswers},
 		{"slow-disk", func() error { return r.slowOneNode(&api.SetFaultRequest{DiskDelay: delay}) }},
 		{"kill-majority", r.killMajority},
 		{"kill-all", func() error { return r.killEverything(false) }},
@@ -59,9 +61,7 @@ func (r *run) listPhases() []phase {
 func (r *run) getMinority() int { return (r.record.ReplicaCount - 1) / 2 }
 
 func (r *run) shuffleMembers() []*cluster.Node {
-	members := r.cluster.ListMembers()
-	r.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-	return members
+	return slices.Concat(r.cluster.ShuffleCells(r.random)...)
 }
 
 // delayFlushes leaves only a minority of disks fast, so every write quorum has a slow one.
@@ -93,7 +93,7 @@ func (r *run) pauseRandomNodes(nodes []*cluster.Node, isDone func() bool) {
 func (r *run) repeatShortPauses() error {
 	countBefore, errBefore := r.sumTakeovers()
 	end := r.getTime() + 15*time.Second
-	r.pauseRandomNodes(r.cluster.ListMembers(), func() bool { return r.getTime() > end })
+	r.pauseRandomNodes(r.cluster.ShuffleCells(r.random)[0], func() bool { return r.getTime() > end })
 	countAfter, errAfter := r.sumTakeovers()
 	r.addCount(record.CountTakeovers, countAfter-countBefore)
 	return errors.Join(errBefore, errAfter)
@@ -101,7 +101,11 @@ func (r *run) repeatShortPauses() error {
 
 func (r *run) repeatPausesWithLateMessages() error {
 	fault := &api.SetFaultRequest{LateMessagePercent: 3, LateFlushPercent: 5, LossPercent: 2}
-	return errors.Join(cluster.SetFault(r.ctx, r.shuffleMembers()[:3], fault), r.repeatShortPauses())
+	var nodes []*cluster.Node
+	for _, cell := range r.cluster.ShuffleCells(r.random) {
+		nodes = append(nodes, cell[:3]...)
+	}
+	return errors.Join(cluster.SetFault(r.ctx, nodes, fault), r.repeatShortPauses())
 }
 
 func (r *run) failMinority(fail func([]*cluster.Node)) error {
@@ -135,13 +139,8 @@ func (r *run) splitNetwork() error {
 // dropRandomLinks may leave no quorum, so only the answers are checked.
 func (r *run) dropRandomLinks() error {
 	for range 4 {
-		for _, node := range r.cluster.ListMembers() {
-			peers := r.listOtherMembers([]*cluster.Node{node})
-			r.random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-			fault := &api.SetFaultRequest{DropTo: cluster.ListNames(peers[:r.random.IntN(4)])}
-			if err := cluster.SetFault(r.ctx, []*cluster.Node{node}, fault); err != nil {
-				return err
-			}
+		if err := r.cluster.DropRandomLinks(r.ctx, r.random); err != nil {
+			return err
 		}
 		r.sleep(1500 * time.Millisecond)
 	}
@@ -156,6 +155,14 @@ func (r *run) slowOneNode(fault *api.SetFaultRequest) error {
 	r.probeProgress(node)
 	r.sleep(3 * time.Second)
 	return nil
+}
+
+// delayAnswers makes every read of the Go client late, while the replicas go on applying writes at full speed.
+func (r *run) delayAnswers() error {
+	members := r.cluster.ListMembers()
+	err := cluster.SetFault(r.ctx, members, &api.SetFaultRequest{NetworkDelay: durationpb.New(250 * time.Millisecond), ExemptPeers: cluster.ListNames(members)})
+	r.sleep(6 * time.Second)
+	return err
 }
 
 func (r *run) killMajority() error {

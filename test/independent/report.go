@@ -12,7 +12,8 @@ import (
 const maxPrintedViolations = 5
 
 // writeReport prints each promise's verdict and evidence, then the violations. It returns an error if a promise failed.
-func writeReport(output io.Writer, records []*record.Record) error {
+// Without needsEvidence, only a violation fails one.
+func writeReport(output io.Writer, records []*record.Record, needsEvidence bool) error {
 	failureCount := 0
 	for _, r := range records {
 		fmt.Fprintf(output, "\n%d replicas, seed %d, %d calls\n", r.ReplicaCount, r.Seed, len(r.Calls))
@@ -20,7 +21,9 @@ func writeReport(output io.Writer, records []*record.Record) error {
 		isListed := map[*check.Result]bool{}
 		for _, verdict := range check.Judge(r) {
 			var evidence []string
+			hasViolation := false
 			for _, result := range verdict.Results {
+				hasViolation = hasViolation || len(result.Violations) > 0
 				evidence = append(evidence, fmt.Sprintf("%d %s", result.Count, result.Name))
 				if !isListed[result] {
 					for index, violation := range result.Violations[:min(maxPrintedViolations, len(result.Violations))] {
@@ -30,9 +33,13 @@ func writeReport(output io.Writer, records []*record.Record) error {
 				isListed[result] = true
 			}
 			label := "PASS"
-			if !verdict.IsPassed() {
+			switch {
+			case verdict.IsPassed():
+			case hasViolation || needsEvidence:
 				label = "FAIL"
 				failureCount++
+			default:
+				label = "SKIP"
 			}
 			fmt.Fprintf(output, "%s  %-22s %s\n", label, verdict.Promise, strings.Join(evidence, ", "))
 		}

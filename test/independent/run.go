@@ -104,7 +104,7 @@ func executeRun(ctx context.Context, o options, rec *record.Record) {
 		{"short-retention", func() error { return r.resendAcrossShortRetention(ctx) }},
 		{"bench", func() error { return r.benchAcrossRestore(ctx) }},
 	} {
-		if r.cluster != nil && r.phasePattern.MatchString(p.name) { // These phases have clusters of their own.
+		if r.cluster != nil && r.includesPhase(p.name) { // These phases have clusters of their own.
 			r.recordFailure(p.name, p.inject())
 		}
 	}
@@ -142,7 +142,7 @@ func (r *run) setUp() (err error) {
 	cluster.KillNodes(r.foreignCluster.ListMembers())
 
 	// With one spare node, replicas can move and shards differ in their members.
-	config.Directory, config.NodeCount, config.ReplicaCount = r.getPath("cluster"), r.record.ReplicaCount+1, r.record.ReplicaCount
+	config.Directory, config.NodeCount, config.ReplicaCount = r.getPath("cluster"), cmp.Or(r.nodeCount, r.record.ReplicaCount+1), r.record.ReplicaCount
 	config.Binary = cmp.Or(r.releasedBinary, r.binary)
 	if r.cluster, err = cluster.Create(r.ctx, config); err != nil {
 		return err
@@ -151,7 +151,7 @@ func (r *run) setUp() (err error) {
 		return err
 	}
 	r.cluster.Binary = r.binary
-	if err := r.connectTargets(); err != nil {
+	if err := cmp.Or(r.cluster.Heal(r.ctx, recoveryTimeout), r.connectTargets()); err != nil {
 		return err
 	}
 	if err := r.createAccounts(); err != nil {
@@ -167,7 +167,7 @@ func (r *run) setUp() (err error) {
 
 func (r *run) runPhases() {
 	for _, p := range r.listPhases() {
-		if !r.phasePattern.MatchString(p.name) {
+		if !r.includesPhase(p.name) {
 			continue
 		}
 		start := r.getTime()

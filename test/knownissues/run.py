@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Runs the expected-failure tests of the README's known issues, and prints each verdict.
+"""Runs the expected-failure tests of docs/known-issues.md, and prints each verdict.
 
-It fails if the README, cases.txt and the scripts disagree, or if a script reaches no verdict in any attempt.
+It fails if that page, the README's count, cases.txt and the scripts disagree, or if a script reaches no verdict in any attempt.
 Some scripts depend on timing, so neither verdict fails it.
 """
 
@@ -22,6 +22,7 @@ from typing import NamedTuple
 
 SCRIPT_DIRECTORY = pathlib.Path(__file__).resolve().parent
 REPOSITORY_ROOT = SCRIPT_DIRECTORY.parents[1]
+ISSUES_PAGE = "docs/known-issues.md"
 PORTS_PER_JOB = 200
 SCRIPT_TIMEOUT_S = 600
 # A script that overloads its cluster can fail its own setup by chance. A broken one fails it every time.
@@ -43,14 +44,16 @@ def read_cases() -> list[Case]:
 
 
 def list_mismatches(cases: list[Case]) -> list[str]:
-    documented_ids = set(re.findall(r"^\| (K\d+) \|", (REPOSITORY_ROOT / "README.md").read_text(), re.MULTILINE))
+    documented_ids = set(re.findall(r"^\| (K\d+) \|", (REPOSITORY_ROOT / ISSUES_PAGE).read_text(), re.MULTILINE))
+    count_link = f"[{len(documented_ids)} known issues]({ISSUES_PAGE})"
     tested_ids, listed_scripts = {case.issue_id for case in cases}, {case.script for case in cases}
     scripts = {path.name for path in SCRIPT_DIRECTORY.glob("*.py") if os.access(path, os.X_OK)} - {"run.py"}
     return [f"{name} {problem}" for names, problem in (
-        (documented_ids - tested_ids, "is in README.md, and has no test in cases.txt"),
-        (tested_ids - documented_ids, "is in cases.txt, and has no row in README.md"),
+        (documented_ids - tested_ids, f"is in {ISSUES_PAGE}, and has no test in cases.txt"),
+        (tested_ids - documented_ids, f"is in cases.txt, and has no row in {ISSUES_PAGE}"),
         (listed_scripts - scripts, "is in cases.txt, and is no executable script"),
         (scripts - listed_scripts, "is missing from cases.txt"),
+        (set() if count_link in (REPOSITORY_ROOT / "README.md").read_text() else {count_link}, "is missing from README.md"),
     ) for name in sorted(names)]
 
 

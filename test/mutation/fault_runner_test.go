@@ -49,6 +49,7 @@ func TestFaultRunnerCatchesPaymentMutants(t *testing.T) {
 func startMutantCluster(t *testing.T, selected mutant, directory string) *harness.Local {
 	binaryPath := filepath.Join(directory, "wqkv")
 	build := exec.CommandContext(t.Context(), "go", "build", "-overlay", writeOverlay(t, selected, directory), "-o", binaryPath, "../../cmd/wqkv")
+	build.Env = append(build.Environ(), "GOCACHE="+baselineCache)
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("build the mutant: %v\n%s", err, output)
 	}

@@ -21,11 +21,11 @@ func TestNewClusterRunsNoLegacyCode(t *testing.T) {
 		{"migrate", "tools/backup", "TestUnmatchedBackupOfThisReleaseIsNotRepaired", "TestBackupWithRepeatedProofsRestoresExactSum"},
 	} {
 		overlay := writePanicOverlay(t, test.legacyPackage)
-		output, err := runTests(test.testPackage, []string{test.newTest}, "-overlay", overlay)
+		output, err := runTests(baselineCache, test.testPackage, []string{test.newTest}, "-overlay", overlay)
 		if err != nil || !strings.Contains(output, "--- PASS: "+test.newTest) {
 			t.Errorf("%s does not pass without the legacy code: %v\n%s", test.newTest, err, output)
 		}
-		output, _ = runTests(test.testPackage, []string{test.oldTest}, "-overlay", overlay)
+		output, _ = runTests(baselineCache, test.testPackage, []string{test.oldTest}, "-overlay", overlay)
 		if !strings.Contains(output, "panic: "+legacyPanicMessage) {
 			t.Errorf("%s does not reach the legacy code, so the overlay has no effect:\n%s", test.oldTest, output)
 		}

@@ -17,6 +17,9 @@ func init() {
 		name: "refusal_is_no_throughput", file: "router/core/response.go", original: "; op.hasFinalStatus {", replacement: "; false {",
 		testPackage: "router/core", testName: "TestFinalRefusalsCountAsThroughput",
 	}, mutant{
+		name: "no_reserve_for_slow_refusals", file: "router/core/write.go", original: "2*op.slowestRefusal+finalAttemptMargin", replacement: "finalAttemptMargin",
+		testPackage: "router/core", testName: "TestSlowRefusalsStayUnavailable",
+	}, mutant{
 		name: "credit_resends_are_unbounded", file: "core/shard/delivery.go", original: "s.env.CreditResendBudget--",
 		testPackage: "core/engine", testName: "TestNewLeaderSpreadsItsCreditsOverTicks",
 	}, mutant{

@@ -8,6 +8,26 @@ func init() {
 			testPackage: "testsupport/sim", testName: "TestLeaderChangesDelayNoExpiry",
 		},
 		{
+			name: "late_reading_of_anchor_hides_gap", file: "core/shard/clock.go",
+			original: "!isReadable && uncertainty > minAdvanceInterval &&", replacement: "false &&",
+			testPackage: "core/engine", testName: "TestHoldsAreTimelyAtVersion4",
+		},
+		{
+			name: "uncertain_anchor_times_holds_at_version_4", file: "core/shard/clock.go",
+			original: "uncertainty <= s.getMaxAnchorUncertainty()", replacement: "uncertainty <= maxAnchorError",
+			testPackage: "core/engine", testName: "TestHoldsAreTimelyAtVersion4",
+		},
+		{
+			name: "hold_starts_after_holds_before_gap", file: "core/shard/clock.go",
+			original: "return startMs, !s.mayDelayStart(startMs)", replacement: "return startMs, true",
+			testPackage: "core/engine", testName: "TestHoldsAreTimelyAtVersion4",
+		},
+		{
+			name: "hold_precedes_unapplied_gap", file: "core/shard/clock.go",
+			original: "return isGapUnapplied || ", replacement: "return isGapUnapplied && false || ",
+			testPackage: "core/engine", testName: "TestHoldsAreTimelyAtVersion4",
+		},
+		{
 			name: "every_leader_becomes_the_anchor", file: "core/shard/clock.go",
 			original: "if !isReadable {", replacement: "if !isReadable || ownBootID != anchor.BootID {",
 			testPackage: "testsupport/sim", testName: "TestLeaderChangesDelayNoExpiry",

@@ -3,6 +3,11 @@ package mutation
 func init() {
 	mutants = append(mutants, []mutant{
 		{
+			name: "split_vote_keeps_backoff", file: "core/replica/election.go",
+			original: "r.role == candidate && !r.election.ballot.hasRival", replacement: "false",
+			testPackage: "core/replica", testName: "TestSplitVoteAfterAnOutageIsRepeatedWithoutItsBackoff",
+		},
+		{
 			name: "cut_off_voter_keeps_its_entries", file: "core/replica/log_sharing.go",
 			original: " && r.reachesWriteQuorum()", replacement: "",
 			testPackage: "core/engine", testName: "TestStaleHubIsElected",

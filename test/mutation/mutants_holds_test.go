@@ -90,6 +90,11 @@ func init() {
 		{
 			name: "drift_is_no_gap", file: "core/shard/clock.go",
 			original: " || c.hasDrifted", replacement: "",
+			testPackage: "core/engine", testName: "TestCallersClockCountsAfterInheritedBoundHasDrifted",
+		},
+		{
+			name: "known_anchor_has_no_gap", file: "core/shard/clock.go",
+			original: "logged.Anchor.BootID != 0 && mayOmitTime,", replacement: "logged.Anchor.BootID != 0 && mayOmitTime && !s.clock.isAnchorKnown,",
 			testPackage: "core/engine", testName: "TestNoHoldIsCapturedLateAfterLongOutage",
 		},
 		{

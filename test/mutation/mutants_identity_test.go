@@ -45,6 +45,26 @@ func init() {
 			name: "unkeyed_outcome_answers_other_key", file: "core/outcome/digest.go", testName: "TestUnkeyedRecordAnswersNoOtherKey",
 			original: "IsUnkeyedMatch = s.legacy == nil", replacement: "IsUnkeyedMatch = false",
 		},
+		{
+			name: "hold_without_closing_counts_as_paid", file: "core/payment/write_state.go", testName: "TestLookupOfHoldWithoutItsClosingIsExpired",
+			original: "isClosed || first.IsHold ||", replacement: "isClosed ||",
+		},
+		{
+			name: "old_backup_has_hold_mark", file: "core/kv/backup_records.go", testName: "TestOutcomeOfHoldHasNoMarkInFormatVersion4",
+			original: "decoded.First.IsHold = false", replacement: "",
+		},
+		{
+			name: "closed_earlier_hold_refuses_its_resend", file: "core/outcome/digest.go", testName: "TestUnkeyedRecordAnswersNoOtherKey",
+			original: "return !mayBeEarlierHold ||", replacement: "return true || !mayBeEarlierHold ||",
+		},
+		{
+			name: "earlier_hold_accepts_any_arguments", file: "core/outcome/digest.go", testName: "TestUnkeyedRecordAnswersNoOtherKey",
+			original: "return !mayBeEarlierHold ||", replacement: "return !mayBeEarlierHold || false &&",
+		},
+		{
+			name: "ambiguous_record_counts_as_reuse", file: "core/kv/resolve.go", testName: "TestUnkeyedRecordAnswersNoOtherKey",
+			original: "!s.payments.IsAmbiguous(&digest, write.Key) && ", replacement: "",
+		},
 	} {
 		added.testPackage = "core/outcome"
 		mutants = append(mutants, added)

@@ -8,6 +8,11 @@ func init() {
 			testPackage: "core/engine", testName: "TestRepeatedImportUndoesNoWriteAfterDelayedBeginAndRestarts",
 		},
 		{
+			name: "row_of_account_marks_no_plain_key", file: "core/ledger/account_import.go",
+			original: "s.keys.MarkImported(&location)", replacement: "",
+			testPackage: "core/kv", testName: "TestRowOfAccountMarksPlainKeyAsImported",
+		},
+		{
 			name: "delayed_begin_moves_import_run", file: "core/keys/import_history.go",
 			original: " && startVersion == arguments.ExpectedStartVersion", replacement: "",
 			testPackage: "core/engine", testName: "TestRepeatedImportUndoesNoWriteAfterDelayedBeginAndRestarts",
@@ -36,6 +41,26 @@ func init() {
 			name: "version_4_records_deletions", file: "core/keys/import_history.go",
 			original: "lacksTombstones = s.imports.isEnabled", replacement: "lacksTombstones = true",
 			testPackage: "core/kv", testName: "TestMissingKeyIsRefusedAfterUpgrade",
+		},
+		{
+			name: "unfinished_import_misses_deletion", file: "core/keys/change.go",
+			original: " || s.imports.deletions.trackDeletion()", replacement: "",
+			testPackage: "core/kv", testName: "TestTrackedRunCreatesNoKeyDeletedSinceItsStart",
+		},
+		{
+			name: "import_run_outlives_its_tracking", file: "core/keys/deletion_tracker.go",
+			original: "t.startVersions = nil", replacement: "",
+			testPackage: "core/kv", testName: "TestTrackedRunCreatesNoKeyDeletedSinceItsStart",
+		},
+		{
+			name: "imported_account_ignores_tombstone", file: "core/ledger/account_import.go",
+			original: "result.Reason = s.keys.EvaluateMissingKey(request, keyHash)", replacement: "",
+			testPackage: "core/kv", testName: "TestImportCreatesAnAccountOnlyAtANewKey",
+		},
+		{
+			name: "imported_account_converts_plain_key", file: "core/ledger/account_import.go",
+			original: "result.Reason = command.ReasonNotAnAccount", replacement: "",
+			testPackage: "core/kv", testName: "TestImportCreatesAnAccountOnlyAtANewKey",
 		},
 	}...)
 }

@@ -64,6 +64,11 @@ func init() {
 			testName: "TestLeaderStopsWaitingForItsStalledDisk",
 		},
 		{
+			name: "offered_filter_is_ignored", file: "core/lookup/offered_filters.go",
+			original: "offered.name == name", replacement: "offered.name == name && false",
+			testName: "TestLeaderHasTheFilterOfAFileWhenItIsAdded",
+		},
+		{
 			name: "filter_load_waits_for_stalled_disk", file: "core/lookup/filter_loader.go",
 			original: "> loadTimeout", replacement: "> 100*loadTimeout",
 			testName: "TestLeaderWithStalledDiskFetchesNewFilters",
@@ -85,7 +90,7 @@ func init() {
 		},
 		{
 			name: "hold_is_logged_without_check", file: "core/shard/holds.go",
-			original: "write.AppendTo(nil), check)", replacement: "write.AppendTo(nil), command.Check{LastTail: check.LastTail})",
+			original: "unchecked, check)", replacement: "unchecked, command.Check{LastTail: check.LastTail})",
 			testName: "TestEveryKindOfWriteFindsItsOutcomeInAFile",
 		},
 		{

@@ -28,6 +28,21 @@ func init() {
 			testPackage: "core/engine", testName: "TestRestoredShardCancelsNoWriteThatItMayHaveLost",
 		},
 		{
+			name: "restore_batch_has_no_room_for_legs", file: "core/command/restore_batch.go",
+			original: " + MaxKeyLegsBytes", replacement: "",
+			testPackage: "core/history", testName: "TestLargestRecordFitsItsBound",
+		},
+		{
+			name: "restore_streams_wrap", file: "tools/backup/record_stream.go",
+			original: "RestoreStream(2*shardIndex + 2)", replacement: "RestoreStream(uint16(2*shardIndex + 2))",
+			testPackage: "tools/backup", testName: "TestEachOfTheMostShardsHasItsOwnStream",
+		},
+		{
+			name: "old_backup_gets_mark_of_hold", file: "core/outcome/request_outcomes.go",
+			original: "first.IsHold = false", replacement: "",
+			testPackage: "daemon/server", testName: "TestOldCommandGetsNoMarkInRequestOutcomeOfHold",
+		},
+		{
 			name: "backup_evicts_another_backup", file: "core/kv/savepoints.go",
 			original: "return len(c.backupLeaseIDs) == 0", replacement: "return true",
 			testPackage: "core/kv", testName: "TestExportsCannotKeepBackupFromItsSavepoint",

@@ -41,7 +41,7 @@ func init() {
 			original: "c.isWriteQuorum(hasFile)", replacement: "hasFile != nil",
 		},
 		{
-			name: "unlisted_file_is_deleted_at_start", file: "core/filesync/deletion.go", testName: crashes,
+			name: "unlisted_file_is_deleted_at_start", file: "core/filesync/deletion.go", testName: "TestFilesSurviveRestartsBeforeTheirAddFileIsApplied",
 			original: "isObsolete := s.isReleased ||", replacement: "isObsolete := s.isReleased || s.offer.sequence == 0 ||",
 		},
 		{

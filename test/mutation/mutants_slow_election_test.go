@@ -4,7 +4,7 @@ func init() {
 	mutants = append(mutants, []mutant{
 		{
 			name: "late_votes_are_skipped_too", file: "core/replica/election.go",
-			original: "r.startElectionWithChange(r.planRequestedChange())", replacement: "r.becomeCandidate()\n\t\tr.becomeLeader()",
+			original: "r.startElectionWithChange(change)", replacement: "_ = change\nr.becomeCandidate()\nr.becomeLeader()",
 			testPackage: "core/replica", testName: "TestCutOffMinorityRaisesTheTermOnceAndElectsNobody",
 		},
 		{
@@ -16,6 +16,16 @@ func init() {
 			name: "two_pre_candidates_skip_late_pre_votes", file: "core/replica/early_term.go",
 			original: " || current.hasPrecedingRival", replacement: "",
 			testPackage: "core/replica", testName: "TestCrossingPreVotesYieldOneCandidate",
+		},
+		{
+			name: "new_ballot_forgets_its_rival", file: "core/replica/election.go",
+			original: "r.env.Now < r.election.rivalUntil", replacement: "false",
+			testPackage: "core/replica", testName: "TestBallotThatFollowsAGrantedPreVoteSkipsNothing",
+		},
+		{
+			name: "requested_change_promotes_member_without_table", file: "core/replica/requested_change.go",
+			original: " && !r.members.getConfig().position.IsAfter(member.electionPosition)", replacement: "",
+			testPackage: "core/replica", testName: "TestRequestedChangePromotesAMemberThatHasTheTable",
 		},
 		{
 			name: "lone_member_skips_late_pre_votes", file: "core/replica/early_term.go",

@@ -8,6 +8,21 @@ func init() {
 			testPackage: "core/replica", testName: "TestReadThatStartsAsPeersFallSilentGetsItsWholeRound",
 		},
 		{
+			name: "onset_write_is_refused_early", file: "core/replica/routing.go",
+			original: "r.role == candidate) && r.env.isUnsettled()", replacement: "r.role == candidate) && false",
+			testPackage: "core/replica", testName: "TestLeaderKeepsAWriteThatStartsAsPeersFallSilent",
+		},
+		{
+			name: "elected_relay_keeps_the_write", file: "router/core/write.go",
+			original: "p.replaceRelay(op, conn, now)", replacement: "",
+			testPackage: "router/core", testName: "TestWriteGoesDirectlyToARelayThatIsElected",
+		},
+		{
+			name: "onset_starts_takeover", file: "core/replica/takeover.go",
+			original: " && !r.seesAllPeersStalled()", replacement: "",
+			testPackage: "core/replica", testName: "TestUnsettledSuccessorStartsNoTakeoverOnASlowNetwork",
+		},
+		{
 			name: "onset_waiting_read_is_redirected", file: "core/replica/routing.go",
 			original: "r.GetLatency(quorum.Read) >= slowRoundLatency && r.env.isUnsettled()", replacement: "false",
 			testPackage: "core/replica", testName: "TestUnsettledFollowerKeepsAWaitingReadOnASlowNetwork",

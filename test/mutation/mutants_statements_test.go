@@ -70,7 +70,7 @@ func init() {
 		},
 		{
 			name: "statement_asks_one_replica", file: "router/core/read.go",
-			original: "!slices.Contains(op.unreadableAt, member) && !member.isDown()", replacement: "false",
+			original: "!slices.Contains(op.unreadableAt, member) && !member.isDown(now)", replacement: "false",
 			testPackage: "router", testName: "TestListChangesFindsTheOnlyGoodCopy",
 		},
 	} {

@@ -37,7 +37,7 @@ func TestMutantsAreCaught(t *testing.T) {
 			if output, err := baselines[current.testPackage](); err != nil || !strings.Contains(output, "--- PASS: "+current.testName+" ") {
 				t.Fatalf("%s does not pass without the mutant: %v\n%s", current.testName, err, output)
 			}
-			output, err := runTests(current.testPackage, []string{current.testName}, "-overlay", writeOverlay(t, current, t.TempDir()))
+			output, err := runTests(cloneBaselineCache(t), current.testPackage, []string{current.testName}, "-overlay", writeOverlay(t, current, t.TempDir()))
 			switch {
 			case err == nil:
 				t.Fatalf("the mutant survived %s", current.testName)
@@ -57,17 +57,19 @@ func buildBaselines() map[string]func() (output string, err error) {
 	}
 	baselines := map[string]func() (string, error){}
 	for testPackage, names := range testNames {
-		baselines[testPackage] = sync.OnceValues(func() (string, error) { return runTests(testPackage, names) })
+		baselines[testPackage] = sync.OnceValues(func() (string, error) { return runTests(baselineCache, testPackage, names) })
 	}
 	return baselines
 }
 
-func runTests(testPackage string, testNames []string, flags ...string) (output string, err error) {
+func runTests(buildCache, testPackage string, testNames []string, flags ...string) (output string, err error) {
 	// Most of a mutant's time is compilation, which is quicker without inlining and debug information.
 	arguments := []string{"test", "-v", "-vet=off", "-gcflags=bunting.example/wqkv/...=-l -dwarf=false", "-run=^(" + strings.Join(testNames, "|") + ")$"}
 	// A baseline runs over a hundred tests in sequence, each of which has this timeout when it runs alone.
 	arguments = append(arguments, fmt.Sprint("-timeout=", time.Duration(len(testNames))*2*time.Minute))
-	combined, err := exec.Command("go", slices.Concat(arguments, flags, []string{"../../internal/" + testPackage})...).CombinedOutput()
+	command := exec.Command("go", slices.Concat(arguments, flags, []string{"../../internal/" + testPackage})...)
+	command.Env = append(command.Environ(), "GOCACHE="+buildCache)
+	combined, err := command.CombinedOutput()
 	return string(combined), err
 }
 

@@ -4,6 +4,9 @@ func init() {
 	mutants = append(mutants, mutant{
 		name: "router_ignores_unknown_answer", file: "router/core/response.go", original: "op.isUncertain = true",
 		testPackage: "testsupport/sim", testName: "TestWriteOfALeaderWithoutQuorumStaysUnknown",
+	}, mutant{
+		name: "router_shares_a_read_that_was_sent_earlier", file: "router/core/shared_read.go", original: "op.sendCount == 0 && ",
+		testPackage: "testsupport/sim", testName: "TestSharedReadsAreCurrentUnderFaults",
 	})
 	for _, added := range []mutant{
 		{name: "router_ignores_attempt_in_flight", file: "router/core/operation.go", original: "op.isUncertain || op.attemptMask != 0", replacement: "op.isUncertain"},

@@ -42,7 +42,6 @@ func (d *rpcDriver) sendCommand(ctx context.Context, request *command.Command) (
 func buildCommand(kind command.Kind, request history.Request) *command.Command {
 	built := &command.Command{
 		Kind: kind, Key: []byte(request.Key), RequestID: command.RequestID(request.RequestID),
-		Value:     formatValue(request.Value),
 		Condition: command.Condition{ExpectedVersion: request.ExpectedVersion, Overwrite: request.Overwrite},
 		Add: command.AddArguments{
 			Delta: request.Delta, MinBalance: request.MinBalance, MaxBalance: command.NoMaxBalance, Create: request.Create,
@@ -52,6 +51,9 @@ func buildCommand(kind command.Kind, request history.Request) *command.Command {
 			HoldTimeoutMs: request.HoldTimeout.Milliseconds(),
 		},
 		Capture: command.CaptureArguments{Amount: request.Amount},
+	}
+	if kind == command.Put { // the Value of a payment has its further legs
+		built.Value = formatValue(request.Value)
 	}
 	if request.UsesIdempotencyKey {
 		built.Flags = command.FlagIdempotencyKey

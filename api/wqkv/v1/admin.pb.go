@@ -41,7 +41,7 @@ type ClusterSettings struct {
 	IdempotencyRetention *durationpb.Duration `protobuf:"bytes,8,opt,name=idempotency_retention,json=idempotencyRetention,proto3" json:"idempotency_retention,omitempty"`
 	// The cluster refuses clients from its creation until a restore has finished.
 	ForRestore bool `protobuf:"varint,9,opt,name=for_restore,json=forRestore,proto3" json:"for_restore,omitempty"`
-	// How long changes are kept for statements and the feed. An absent field selects the default, and zero means off.
+	// How long changes are kept for statements and the feed. An absent field selects 30 days, and zero means off.
 	HistoryRetention *durationpb.Duration `protobuf:"bytes,10,opt,name=history_retention,json=historyRetention,proto3" json:"history_retention,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -147,6 +147,97 @@ func (x *ClusterSettings) GetHistoryRetention() *durationpb.Duration {
 	return nil
 }
 
+type GetImportGrantsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetImportGrantsRequest) Reset() {
+	*x = GetImportGrantsRequest{}
+	mi := &file_wqkv_v1_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetImportGrantsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetImportGrantsRequest) ProtoMessage() {}
+
+func (x *GetImportGrantsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetImportGrantsRequest.ProtoReflect.Descriptor instead.
+func (*GetImportGrantsRequest) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{1}
+}
+
+// The prefix "" covers all keys.
+type ImportGrants struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every row needs one of these.
+	ImportPrefixes []string `protobuf:"bytes,1,rep,name=import_prefixes,json=importPrefixes,proto3" json:"import_prefixes,omitempty"`
+	// The row of an account needs one of these too.
+	CreateAccountPrefixes []string `protobuf:"bytes,2,rep,name=create_account_prefixes,json=createAccountPrefixes,proto3" json:"create_account_prefixes,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *ImportGrants) Reset() {
+	*x = ImportGrants{}
+	mi := &file_wqkv_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportGrants) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportGrants) ProtoMessage() {}
+
+func (x *ImportGrants) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportGrants.ProtoReflect.Descriptor instead.
+func (*ImportGrants) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ImportGrants) GetImportPrefixes() []string {
+	if x != nil {
+		return x.ImportPrefixes
+	}
+	return nil
+}
+
+func (x *ImportGrants) GetCreateAccountPrefixes() []string {
+	if x != nil {
+		return x.CreateAccountPrefixes
+	}
+	return nil
+}
+
 type CheckArchiveFileRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -158,7 +249,7 @@ type CheckArchiveFileRequest struct {
 
 func (x *CheckArchiveFileRequest) Reset() {
 	*x = CheckArchiveFileRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[1]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -170,7 +261,7 @@ func (x *CheckArchiveFileRequest) String() string {
 func (*CheckArchiveFileRequest) ProtoMessage() {}
 
 func (x *CheckArchiveFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[1]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -183,7 +274,7 @@ func (x *CheckArchiveFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckArchiveFileRequest.ProtoReflect.Descriptor instead.
 func (*CheckArchiveFileRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{1}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CheckArchiveFileRequest) GetNode() string {
@@ -217,7 +308,7 @@ type ArchiveFileCopy struct {
 
 func (x *ArchiveFileCopy) Reset() {
 	*x = ArchiveFileCopy{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[2]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +320,7 @@ func (x *ArchiveFileCopy) String() string {
 func (*ArchiveFileCopy) ProtoMessage() {}
 
 func (x *ArchiveFileCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[2]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +333,7 @@ func (x *ArchiveFileCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveFileCopy.ProtoReflect.Descriptor instead.
 func (*ArchiveFileCopy) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ArchiveFileCopy) GetIntact() bool {
@@ -299,7 +390,7 @@ type DropArchiveFileRequest struct {
 
 func (x *DropArchiveFileRequest) Reset() {
 	*x = DropArchiveFileRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[3]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +402,7 @@ func (x *DropArchiveFileRequest) String() string {
 func (*DropArchiveFileRequest) ProtoMessage() {}
 
 func (x *DropArchiveFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[3]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +415,7 @@ func (x *DropArchiveFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropArchiveFileRequest.ProtoReflect.Descriptor instead.
 func (*DropArchiveFileRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DropArchiveFileRequest) GetName() string {
@@ -357,7 +448,7 @@ type DropArchiveFileResponse struct {
 
 func (x *DropArchiveFileResponse) Reset() {
 	*x = DropArchiveFileResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[4]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +460,7 @@ func (x *DropArchiveFileResponse) String() string {
 func (*DropArchiveFileResponse) ProtoMessage() {}
 
 func (x *DropArchiveFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[4]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +473,7 @@ func (x *DropArchiveFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropArchiveFileResponse.ProtoReflect.Descriptor instead.
 func (*DropArchiveFileResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DropArchiveFileResponse) GetDropped() bool {
@@ -428,7 +519,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[5]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +531,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[5]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +544,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 type SetSettingsRequest struct {
@@ -468,7 +559,7 @@ type SetSettingsRequest struct {
 
 func (x *SetSettingsRequest) Reset() {
 	*x = SetSettingsRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[6]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +571,7 @@ func (x *SetSettingsRequest) String() string {
 func (*SetSettingsRequest) ProtoMessage() {}
 
 func (x *SetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[6]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +584,7 @@ func (x *SetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*SetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetSettingsRequest) GetValues() map[string]string {
@@ -523,7 +614,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[7]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +626,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[7]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +639,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Setting) GetName() string {
@@ -588,7 +679,7 @@ type SettingList struct {
 
 func (x *SettingList) Reset() {
 	*x = SettingList{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[8]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +691,7 @@ func (x *SettingList) String() string {
 func (*SettingList) ProtoMessage() {}
 
 func (x *SettingList) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[8]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +704,7 @@ func (x *SettingList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingList.ProtoReflect.Descriptor instead.
 func (*SettingList) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SettingList) GetSettings() []*Setting {
@@ -638,7 +729,7 @@ type OldFormUse struct {
 
 func (x *OldFormUse) Reset() {
 	*x = OldFormUse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[9]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +741,7 @@ func (x *OldFormUse) String() string {
 func (*OldFormUse) ProtoMessage() {}
 
 func (x *OldFormUse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[9]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +754,7 @@ func (x *OldFormUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldFormUse.ProtoReflect.Descriptor instead.
 func (*OldFormUse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OldFormUse) GetForm() string {
@@ -695,7 +786,7 @@ type GetNodeInfoRequest struct {
 
 func (x *GetNodeInfoRequest) Reset() {
 	*x = GetNodeInfoRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[10]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +798,7 @@ func (x *GetNodeInfoRequest) String() string {
 func (*GetNodeInfoRequest) ProtoMessage() {}
 
 func (x *GetNodeInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[10]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +811,7 @@ func (x *GetNodeInfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeInfoRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeInfoRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 type NodeInfo struct {
@@ -752,13 +843,15 @@ type NodeInfo struct {
 	AdvertiseAddress string `protobuf:"bytes,15,opt,name=advertise_address,json=advertiseAddress,proto3" json:"advertise_address,omitempty"`
 	// The data directory is a copy from the cluster cluster_id. The node serves only this call and AdmitNode.
 	IsUnadmittedCopy bool `protobuf:"varint,16,opt,name=is_unadmitted_copy,json=isUnadmittedCopy,proto3" json:"is_unadmitted_copy,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Differs between the nodes that have had one name. Zero before Init, and from nodes of protocol version 4.
+	NodeId        uint64 `protobuf:"fixed64,21,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeInfo) Reset() {
 	*x = NodeInfo{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[11]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +863,7 @@ func (x *NodeInfo) String() string {
 func (*NodeInfo) ProtoMessage() {}
 
 func (x *NodeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[11]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +876,7 @@ func (x *NodeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInfo.ProtoReflect.Descriptor instead.
 func (*NodeInfo) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeInfo) GetName() string {
@@ -905,6 +998,13 @@ func (x *NodeInfo) GetIsUnadmittedCopy() bool {
 	return false
 }
 
+func (x *NodeInfo) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
 type InitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// host:port of every node, as nodes and clients reach it.
@@ -916,7 +1016,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[12]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1028,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[12]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1041,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InitRequest) GetAddresses() []string {
@@ -967,13 +1067,15 @@ type InitResponse struct {
 	Resumed bool `protobuf:"varint,4,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	// The addresses that are not in the cluster, each with the reason. At most one in 50 may be.
 	OmittedAddresses map[string]string `protobuf:"bytes,5,rep,name=omitted_addresses,json=omittedAddresses,proto3" json:"omitted_addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in ClusterStatus. Only `wqkv init` sets it, once the shards serve.
+	CriticalZones []*CriticalZone `protobuf:"bytes,6,rep,name=critical_zones,json=criticalZones,proto3" json:"critical_zones,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[13]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1087,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[13]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1100,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InitResponse) GetClusterId() uint64 {
@@ -1036,6 +1138,13 @@ func (x *InitResponse) GetOmittedAddresses() map[string]string {
 	return nil
 }
 
+func (x *InitResponse) GetCriticalZones() []*CriticalZone {
+	if x != nil {
+		return x.CriticalZones
+	}
+	return nil
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1046,7 +1155,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[14]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1167,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[14]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1180,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Member) GetNode() string {
@@ -1144,7 +1253,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[15]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1265,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[15]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1278,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -1402,7 +1511,7 @@ type PeerHealth struct {
 
 func (x *PeerHealth) Reset() {
 	*x = PeerHealth{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[16]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1523,7 @@ func (x *PeerHealth) String() string {
 func (*PeerHealth) ProtoMessage() {}
 
 func (x *PeerHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[16]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1536,7 @@ func (x *PeerHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHealth.ProtoReflect.Descriptor instead.
 func (*PeerHealth) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PeerHealth) GetNode() string {
@@ -1502,7 +1611,7 @@ type Suppression struct {
 
 func (x *Suppression) Reset() {
 	*x = Suppression{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[17]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1623,7 @@ func (x *Suppression) String() string {
 func (*Suppression) ProtoMessage() {}
 
 func (x *Suppression) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[17]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1636,7 @@ func (x *Suppression) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suppression.ProtoReflect.Descriptor instead.
 func (*Suppression) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Suppression) GetChange() string {
@@ -1572,7 +1681,7 @@ type BlockedMove struct {
 
 func (x *BlockedMove) Reset() {
 	*x = BlockedMove{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1693,7 @@ func (x *BlockedMove) String() string {
 func (*BlockedMove) ProtoMessage() {}
 
 func (x *BlockedMove) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1706,7 @@ func (x *BlockedMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedMove.ProtoReflect.Descriptor instead.
 func (*BlockedMove) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BlockedMove) GetNode() string {
@@ -1627,14 +1736,15 @@ type GetNodeStatusRequest struct {
 	// Omit the shards that the node does not lead.
 	LeadersOnly bool `protobuf:"varint,2,opt,name=leaders_only,json=leadersOnly,proto3" json:"leaders_only,omitempty"`
 	// Return at most this many events of each kind.
-	EventLimit    uint32 `protobuf:"varint,3,opt,name=event_limit,json=eventLimit,proto3" json:"event_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EventLimit     uint32 `protobuf:"varint,3,opt,name=event_limit,json=eventLimit,proto3" json:"event_limit,omitempty"`
+	IncludeHotKeys bool   `protobuf:"varint,4,opt,name=include_hot_keys,json=includeHotKeys,proto3" json:"include_hot_keys,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1756,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1769,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetNodeStatusRequest) GetNode() string {
@@ -1681,6 +1791,13 @@ func (x *GetNodeStatusRequest) GetEventLimit() uint32 {
 		return x.EventLimit
 	}
 	return 0
+}
+
+func (x *GetNodeStatusRequest) GetIncludeHotKeys() bool {
+	if x != nil {
+		return x.IncludeHotKeys
+	}
+	return false
 }
 
 type NodeStatus struct {
@@ -1720,13 +1837,16 @@ type NodeStatus struct {
 	// At most 100.
 	UnavailableFiles []*UnavailableFile `protobuf:"bytes,42,rep,name=unavailable_files,json=unavailableFiles,proto3" json:"unavailable_files,omitempty"`
 	Disk             *DiskForecast      `protobuf:"bytes,43,opt,name=disk,proto3" json:"disk,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With include_hot_keys: as in ClusterStatus, at most 128 of each.
+	HotKeys       []*RequestRate `protobuf:"bytes,44,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
+	HotShards     []*RequestRate `protobuf:"bytes,45,rep,name=hot_shards,json=hotShards,proto3" json:"hot_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1858,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1871,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeStatus) GetInfo() *NodeInfo {
@@ -1915,19 +2035,35 @@ func (x *NodeStatus) GetDisk() *DiskForecast {
 	return nil
 }
 
+func (x *NodeStatus) GetHotKeys() []*RequestRate {
+	if x != nil {
+		return x.HotKeys
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetHotShards() []*RequestRate {
+	if x != nil {
+		return x.HotShards
+	}
+	return nil
+}
+
 type GetClusterStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also return each shard's vote table.
 	IncludeShards bool `protobuf:"varint,1,opt,name=include_shards,json=includeShards,proto3" json:"include_shards,omitempty"`
 	// Also return the recent events.
 	IncludeEvents bool `protobuf:"varint,2,opt,name=include_events,json=includeEvents,proto3" json:"include_events,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Also return the busiest keys and shards.
+	IncludeHotKeys bool `protobuf:"varint,3,opt,name=include_hot_keys,json=includeHotKeys,proto3" json:"include_hot_keys,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2075,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2088,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetClusterStatusRequest) GetIncludeShards() bool {
@@ -1965,6 +2101,13 @@ func (x *GetClusterStatusRequest) GetIncludeShards() bool {
 func (x *GetClusterStatusRequest) GetIncludeEvents() bool {
 	if x != nil {
 		return x.IncludeEvents
+	}
+	return false
+}
+
+func (x *GetClusterStatusRequest) GetIncludeHotKeys() bool {
+	if x != nil {
+		return x.IncludeHotKeys
 	}
 	return false
 }
@@ -2020,15 +2163,22 @@ type NodeSummary struct {
 	// The process at the node's address has an empty or copied data directory, and waits for AddNodes.
 	AwaitsAdmission bool `protobuf:"varint,40,opt,name=awaits_admission,json=awaitsAdmission,proto3" json:"awaits_admission,omitempty"`
 	// As in NodeStatus. Absent if the node did not answer.
-	Archive       *ArchiveStatus `protobuf:"bytes,41,opt,name=archive,proto3" json:"archive,omitempty"`
-	Disk          *DiskForecast  `protobuf:"bytes,42,opt,name=disk,proto3" json:"disk,omitempty"`
+	Archive *ArchiveStatus `protobuf:"bytes,41,opt,name=archive,proto3" json:"archive,omitempty"`
+	Disk    *DiskForecast  `protobuf:"bytes,42,opt,name=disk,proto3" json:"disk,omitempty"`
+	// Qualifies the health down, which only says that the peers hear nothing. "cut off": the node runs, since it answered.
+	// "unreachable": no connection to it was even refused, so it may run behind a network split.
+	Reach string `protobuf:"bytes,43,opt,name=reach,proto3" json:"reach,omitempty"`
+	// The nodes that answered, and from which this one has had no frame for a second or more.
+	UnheardPeers []string `protobuf:"bytes,44,rep,name=unheard_peers,json=unheardPeers,proto3" json:"unheard_peers,omitempty"`
+	// The state is draining, and no vote table names the node.
+	IsDrained     bool `protobuf:"varint,45,opt,name=is_drained,json=isDrained,proto3" json:"is_drained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2190,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2203,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeSummary) GetName() string {
@@ -2287,6 +2437,27 @@ func (x *NodeSummary) GetDisk() *DiskForecast {
 	return nil
 }
 
+func (x *NodeSummary) GetReach() string {
+	if x != nil {
+		return x.Reach
+	}
+	return ""
+}
+
+func (x *NodeSummary) GetUnheardPeers() []string {
+	if x != nil {
+		return x.UnheardPeers
+	}
+	return nil
+}
+
+func (x *NodeSummary) GetIsDrained() bool {
+	if x != nil {
+		return x.IsDrained
+	}
+	return false
+}
+
 type ClusterStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	ClusterName string                 `protobuf:"bytes,1,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
@@ -2340,13 +2511,24 @@ type ClusterStatus struct {
 	UnavailableFiles []*UnavailableFile `protobuf:"bytes,45,rep,name=unavailable_files,json=unavailableFiles,proto3" json:"unavailable_files,omitempty"`
 	// Shards that serve, but refuse new data at a memory or disk limit.
 	ShardsRefusingData []uint32 `protobuf:"varint,46,rep,packed,name=shards_refusing_data,json=shardsRefusingData,proto3" json:"shards_refusing_data,omitempty"`
+	// By zone name. Empty if every shard that leads a quorum survives the loss of any one zone.
+	CriticalZones []*CriticalZone `protobuf:"bytes,47,rep,name=critical_zones,json=criticalZones,proto3" json:"critical_zones,omitempty"`
+	// False from a node of protocol version 4, whose critical_zones is always empty.
+	HasCriticalZones bool `protobuf:"varint,48,opt,name=has_critical_zones,json=hasCriticalZones,proto3" json:"has_critical_zones,omitempty"`
+	// The groups of the nodes that answered, if some have no working link to the others. The largest is first.
+	Partitions []*Partition `protobuf:"bytes,49,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	// With include_hot_keys: the busiest keys and shards of the last 4 to 5 s, on the nodes that answered. The busiest is first.
+	HotKeys   []*RequestRate `protobuf:"bytes,50,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
+	HotShards []*RequestRate `protobuf:"bytes,51,rep,name=hot_shards,json=hotShards,proto3" json:"hot_shards,omitempty"`
+	// With include_hot_keys: hot_keys omits the keys that the caller may not read, which for the role monitor are all.
+	HotKeysAreFiltered bool `protobuf:"varint,52,opt,name=hot_keys_are_filtered,json=hotKeysAreFiltered,proto3" json:"hot_keys_are_filtered,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2540,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2553,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClusterStatus) GetClusterName() string {
@@ -2563,6 +2745,155 @@ func (x *ClusterStatus) GetShardsRefusingData() []uint32 {
 	return nil
 }
 
+func (x *ClusterStatus) GetCriticalZones() []*CriticalZone {
+	if x != nil {
+		return x.CriticalZones
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetHasCriticalZones() bool {
+	if x != nil {
+		return x.HasCriticalZones
+	}
+	return false
+}
+
+func (x *ClusterStatus) GetPartitions() []*Partition {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetHotKeys() []*RequestRate {
+	if x != nil {
+		return x.HotKeys
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetHotShards() []*RequestRate {
+	if x != nil {
+		return x.HotShards
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetHotKeysAreFiltered() bool {
+	if x != nil {
+		return x.HotKeysAreFiltered
+	}
+	return false
+}
+
+type Partition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The shards that serve under a leader among nodes.
+	ServingShardCount uint32 `protobuf:"varint,2,opt,name=serving_shard_count,json=servingShardCount,proto3" json:"serving_shard_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Partition) Reset() {
+	*x = Partition{}
+	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Partition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Partition) ProtoMessage() {}
+
+func (x *Partition) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Partition.ProtoReflect.Descriptor instead.
+func (*Partition) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Partition) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Partition) GetServingShardCount() uint32 {
+	if x != nil {
+		return x.ServingShardCount
+	}
+	return 0
+}
+
+// A zone without which the voters that are not down lack a write quorum.
+type CriticalZone struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Zone  string                 `protobuf:"bytes,1,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The shards that would stop. Those that have no leader with a quorum now are omitted.
+	Shards        []uint32 `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CriticalZone) Reset() {
+	*x = CriticalZone{}
+	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CriticalZone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CriticalZone) ProtoMessage() {}
+
+func (x *CriticalZone) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CriticalZone.ProtoReflect.Descriptor instead.
+func (*CriticalZone) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *CriticalZone) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *CriticalZone) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 type ShowShardRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Target:
@@ -2578,7 +2909,7 @@ type ShowShardRequest struct {
 
 func (x *ShowShardRequest) Reset() {
 	*x = ShowShardRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2921,7 @@ func (x *ShowShardRequest) String() string {
 func (*ShowShardRequest) ProtoMessage() {}
 
 func (x *ShowShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2934,7 @@ func (x *ShowShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowShardRequest.ProtoReflect.Descriptor instead.
 func (*ShowShardRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShowShardRequest) GetTarget() isShowShardRequest_Target {
@@ -2671,7 +3002,7 @@ type ReweightRequest struct {
 
 func (x *ReweightRequest) Reset() {
 	*x = ReweightRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +3014,7 @@ func (x *ReweightRequest) String() string {
 func (*ReweightRequest) ProtoMessage() {}
 
 func (x *ReweightRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +3027,7 @@ func (x *ReweightRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReweightRequest.ProtoReflect.Descriptor instead.
 func (*ReweightRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReweightRequest) GetTarget() isReweightRequest_Target {
@@ -2764,7 +3095,7 @@ type AddNodesRequest struct {
 
 func (x *AddNodesRequest) Reset() {
 	*x = AddNodesRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2776,7 +3107,7 @@ func (x *AddNodesRequest) String() string {
 func (*AddNodesRequest) ProtoMessage() {}
 
 func (x *AddNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2789,7 +3120,7 @@ func (x *AddNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodesRequest.ProtoReflect.Descriptor instead.
 func (*AddNodesRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AddNodesRequest) GetAddresses() []string {
@@ -2808,7 +3139,7 @@ type AdmitNodeRequest struct {
 
 func (x *AdmitNodeRequest) Reset() {
 	*x = AdmitNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +3151,7 @@ func (x *AdmitNodeRequest) String() string {
 func (*AdmitNodeRequest) ProtoMessage() {}
 
 func (x *AdmitNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +3164,7 @@ func (x *AdmitNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitNodeRequest.ProtoReflect.Descriptor instead.
 func (*AdmitNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AdmitNodeRequest) GetClusterId() uint64 {
@@ -2851,7 +3182,7 @@ type AdmitNodeResponse struct {
 
 func (x *AdmitNodeResponse) Reset() {
 	*x = AdmitNodeResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +3194,7 @@ func (x *AdmitNodeResponse) String() string {
 func (*AdmitNodeResponse) ProtoMessage() {}
 
 func (x *AdmitNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +3207,7 @@ func (x *AdmitNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitNodeResponse.ProtoReflect.Descriptor instead.
 func (*AdmitNodeResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 type DrainNodeRequest struct {
@@ -2888,7 +3219,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +3231,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +3244,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -2932,7 +3263,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2944,7 +3275,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2957,7 +3288,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -2978,7 +3309,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3321,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3334,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReplaceNodeRequest) GetNode() string {
@@ -3034,13 +3365,15 @@ type MembershipResponse struct {
 	Warning string `protobuf:"bytes,5,opt,name=warning,proto3" json:"warning,omitempty"`
 	// AddNodes: those of joining_nodes that were members already, and that this call has admitted again.
 	ReadmittedNodes []string `protobuf:"bytes,6,rep,name=readmitted_nodes,json=readmittedNodes,proto3" json:"readmitted_nodes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in ClusterStatus. Only the `wqkv node` commands set it, when they end.
+	CriticalZones []*CriticalZone `protobuf:"bytes,7,rep,name=critical_zones,json=criticalZones,proto3" json:"critical_zones,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MembershipResponse) Reset() {
 	*x = MembershipResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3385,7 @@ func (x *MembershipResponse) String() string {
 func (*MembershipResponse) ProtoMessage() {}
 
 func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3398,7 @@ func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipResponse.ProtoReflect.Descriptor instead.
 func (*MembershipResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *MembershipResponse) GetMapVersion() uint64 {
@@ -3110,6 +3443,13 @@ func (x *MembershipResponse) GetReadmittedNodes() []string {
 	return nil
 }
 
+func (x *MembershipResponse) GetCriticalZones() []*CriticalZone {
+	if x != nil {
+		return x.CriticalZones
+	}
+	return nil
+}
+
 // A request with only node set clears the faults.
 type SetFaultRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -3143,7 +3483,7 @@ type SetFaultRequest struct {
 
 func (x *SetFaultRequest) Reset() {
 	*x = SetFaultRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3155,7 +3495,7 @@ func (x *SetFaultRequest) String() string {
 func (*SetFaultRequest) ProtoMessage() {}
 
 func (x *SetFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3168,7 +3508,7 @@ func (x *SetFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SetFaultRequest) GetNode() string {
@@ -3280,7 +3620,7 @@ type DurationRange struct {
 
 func (x *DurationRange) Reset() {
 	*x = DurationRange{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3292,7 +3632,7 @@ func (x *DurationRange) String() string {
 func (*DurationRange) ProtoMessage() {}
 
 func (x *DurationRange) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3305,7 +3645,7 @@ func (x *DurationRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurationRange.ProtoReflect.Descriptor instead.
 func (*DurationRange) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DurationRange) GetMin() *durationpb.Duration {
@@ -3332,7 +3672,7 @@ type SetFaultResponse struct {
 
 func (x *SetFaultResponse) Reset() {
 	*x = SetFaultResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3344,7 +3684,7 @@ func (x *SetFaultResponse) String() string {
 func (*SetFaultResponse) ProtoMessage() {}
 
 func (x *SetFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3357,7 +3697,7 @@ func (x *SetFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SetFaultResponse) GetSupportsRandomFaults() bool {
@@ -3376,7 +3716,7 @@ type GetShardDigestsRequest struct {
 
 func (x *GetShardDigestsRequest) Reset() {
 	*x = GetShardDigestsRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[36]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3388,7 +3728,7 @@ func (x *GetShardDigestsRequest) String() string {
 func (*GetShardDigestsRequest) ProtoMessage() {}
 
 func (x *GetShardDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[36]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3401,7 +3741,7 @@ func (x *GetShardDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardDigestsRequest.ProtoReflect.Descriptor instead.
 func (*GetShardDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetShardDigestsRequest) GetNode() string {
@@ -3422,7 +3762,7 @@ type ShardDigest struct {
 
 func (x *ShardDigest) Reset() {
 	*x = ShardDigest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[37]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3434,7 +3774,7 @@ func (x *ShardDigest) String() string {
 func (*ShardDigest) ProtoMessage() {}
 
 func (x *ShardDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[37]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3447,7 +3787,7 @@ func (x *ShardDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDigest.ProtoReflect.Descriptor instead.
 func (*ShardDigest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ShardDigest) GetShard() uint32 {
@@ -3480,7 +3820,7 @@ type GetShardDigestsResponse struct {
 
 func (x *GetShardDigestsResponse) Reset() {
 	*x = GetShardDigestsResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[38]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3492,7 +3832,7 @@ func (x *GetShardDigestsResponse) String() string {
 func (*GetShardDigestsResponse) ProtoMessage() {}
 
 func (x *GetShardDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[38]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3505,7 +3845,7 @@ func (x *GetShardDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardDigestsResponse.ProtoReflect.Descriptor instead.
 func (*GetShardDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetShardDigestsResponse) GetDigests() []*ShardDigest {
@@ -3528,7 +3868,7 @@ type ClearLostStateRequest struct {
 
 func (x *ClearLostStateRequest) Reset() {
 	*x = ClearLostStateRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[39]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3540,7 +3880,7 @@ func (x *ClearLostStateRequest) String() string {
 func (*ClearLostStateRequest) ProtoMessage() {}
 
 func (x *ClearLostStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[39]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3553,7 +3893,7 @@ func (x *ClearLostStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLostStateRequest.ProtoReflect.Descriptor instead.
 func (*ClearLostStateRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ClearLostStateRequest) GetNode() string {
@@ -3586,7 +3926,7 @@ type ClearLostStateResponse struct {
 
 func (x *ClearLostStateResponse) Reset() {
 	*x = ClearLostStateResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[40]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3598,7 +3938,7 @@ func (x *ClearLostStateResponse) String() string {
 func (*ClearLostStateResponse) ProtoMessage() {}
 
 func (x *ClearLostStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[40]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3611,7 +3951,7 @@ func (x *ClearLostStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLostStateResponse.ProtoReflect.Descriptor instead.
 func (*ClearLostStateResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ClearLostStateResponse) GetNodes() []string {
@@ -3635,7 +3975,7 @@ type GrantTrustRequest struct {
 
 func (x *GrantTrustRequest) Reset() {
 	*x = GrantTrustRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[41]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3647,7 +3987,7 @@ func (x *GrantTrustRequest) String() string {
 func (*GrantTrustRequest) ProtoMessage() {}
 
 func (x *GrantTrustRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[41]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3660,7 +4000,7 @@ func (x *GrantTrustRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantTrustRequest.ProtoReflect.Descriptor instead.
 func (*GrantTrustRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GrantTrustRequest) GetFencedNodes() []string {
@@ -3707,7 +4047,7 @@ type TrustDisksRequest struct {
 
 func (x *TrustDisksRequest) Reset() {
 	*x = TrustDisksRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[42]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3719,7 +4059,7 @@ func (x *TrustDisksRequest) String() string {
 func (*TrustDisksRequest) ProtoMessage() {}
 
 func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[42]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3732,7 +4072,7 @@ func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksRequest.ProtoReflect.Descriptor instead.
 func (*TrustDisksRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TrustDisksRequest) GetNode() string {
@@ -3778,7 +4118,7 @@ type TrustDisksResponse struct {
 
 func (x *TrustDisksResponse) Reset() {
 	*x = TrustDisksResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[43]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3790,7 +4130,7 @@ func (x *TrustDisksResponse) String() string {
 func (*TrustDisksResponse) ProtoMessage() {}
 
 func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[43]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3803,7 +4143,7 @@ func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksResponse.ProtoReflect.Descriptor instead.
 func (*TrustDisksResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *TrustDisksResponse) GetNodes() []string {
@@ -3845,7 +4185,7 @@ type InstallMapRequest struct {
 
 func (x *InstallMapRequest) Reset() {
 	*x = InstallMapRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[44]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3857,7 +4197,7 @@ func (x *InstallMapRequest) String() string {
 func (*InstallMapRequest) ProtoMessage() {}
 
 func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[44]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3870,7 +4210,7 @@ func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapRequest.ProtoReflect.Descriptor instead.
 func (*InstallMapRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *InstallMapRequest) GetEncodedMap() []byte {
@@ -3895,7 +4235,7 @@ type InstallMapResponse struct {
 
 func (x *InstallMapResponse) Reset() {
 	*x = InstallMapResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[45]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3907,7 +4247,7 @@ func (x *InstallMapResponse) String() string {
 func (*InstallMapResponse) ProtoMessage() {}
 
 func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[45]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3920,7 +4260,7 @@ func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapResponse.ProtoReflect.Descriptor instead.
 func (*InstallMapResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 // PaymentStatus describes the money that is in no key. Amounts stop at the largest int64.
@@ -3946,7 +4286,7 @@ type PaymentStatus struct {
 
 func (x *PaymentStatus) Reset() {
 	*x = PaymentStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[46]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3958,7 +4298,7 @@ func (x *PaymentStatus) String() string {
 func (*PaymentStatus) ProtoMessage() {}
 
 func (x *PaymentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[46]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3971,7 +4311,7 @@ func (x *PaymentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentStatus.ProtoReflect.Descriptor instead.
 func (*PaymentStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *PaymentStatus) GetHoldCount() int64 {
@@ -4048,7 +4388,11 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\vfor_restore\x18\t \x01(\bR\n" +
 	"forRestore\x12F\n" +
 	"\x11history_retention\x18\n" +
-	" \x01(\v2\x19.google.protobuf.DurationR\x10historyRetention\"A\n" +
+	" \x01(\v2\x19.google.protobuf.DurationR\x10historyRetention\"\x18\n" +
+	"\x16GetImportGrantsRequest\"o\n" +
+	"\fImportGrants\x12'\n" +
+	"\x0fimport_prefixes\x18\x01 \x03(\tR\x0eimportPrefixes\x126\n" +
+	"\x17create_account_prefixes\x18\x02 \x03(\tR\x15createAccountPrefixes\"A\n" +
 	"\x17CheckArchiveFileRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\xd6\x01\n" +
@@ -4093,7 +4437,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x04form\x18\x01 \x01(\tR\x04form\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12!\n" +
 	"\fidle_seconds\x18\x03 \x01(\x01R\vidleSeconds\"\x14\n" +
-	"\x12GetNodeInfoRequest\"\xb2\x04\n" +
+	"\x12GetNodeInfoRequest\"\xcb\x04\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
@@ -4116,10 +4460,11 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\vlog_damaged\x18\x14 \x01(\bR\n" +
 	"logDamaged\x12+\n" +
 	"\x11advertise_address\x18\x0f \x01(\tR\x10advertiseAddress\x12,\n" +
-	"\x12is_unadmitted_copy\x18\x10 \x01(\bR\x10isUnadmittedCopy\"a\n" +
+	"\x12is_unadmitted_copy\x18\x10 \x01(\bR\x10isUnadmittedCopy\x12\x17\n" +
+	"\anode_id\x18\x15 \x01(\x06R\x06nodeId\"a\n" +
 	"\vInitRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x124\n" +
-	"\bsettings\x18\x02 \x01(\v2\x18.wqkv.v1.ClusterSettingsR\bsettings\"\xbb\x02\n" +
+	"\bsettings\x18\x02 \x01(\v2\x18.wqkv.v1.ClusterSettingsR\bsettings\"\xf9\x02\n" +
 	"\fInitResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
@@ -4127,7 +4472,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"node_count\x18\x02 \x01(\rR\tnodeCount\x124\n" +
 	"\bsettings\x18\x03 \x01(\v2\x18.wqkv.v1.ClusterSettingsR\bsettings\x12\x18\n" +
 	"\aresumed\x18\x04 \x01(\bR\aresumed\x12X\n" +
-	"\x11omitted_addresses\x18\x05 \x03(\v2+.wqkv.v1.InitResponse.OmittedAddressesEntryR\x10omittedAddresses\x1aC\n" +
+	"\x11omitted_addresses\x18\x05 \x03(\v2+.wqkv.v1.InitResponse.OmittedAddressesEntryR\x10omittedAddresses\x12<\n" +
+	"\x0ecritical_zones\x18\x06 \x03(\v2\x15.wqkv.v1.CriticalZoneR\rcriticalZones\x1aC\n" +
 	"\x15OmittedAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"2\n" +
@@ -4189,12 +4535,13 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\vBlockedMove\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
-	"\x06shards\x18\x03 \x03(\rR\x06shards\"n\n" +
+	"\x06shards\x18\x03 \x03(\rR\x06shards\"\x98\x01\n" +
 	"\x14GetNodeStatusRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fleaders_only\x18\x02 \x01(\bR\vleadersOnly\x12\x1f\n" +
 	"\vevent_limit\x18\x03 \x01(\rR\n" +
-	"eventLimit\"\xbc\b\n" +
+	"eventLimit\x12(\n" +
+	"\x10include_hot_keys\x18\x04 \x01(\bR\x0eincludeHotKeys\"\xa2\t\n" +
 	"\n" +
 	"NodeStatus\x12%\n" +
 	"\x04info\x18\x01 \x01(\v2\x11.wqkv.v1.NodeInfoR\x04info\x12,\n" +
@@ -4222,13 +4569,17 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\told_forms\x18( \x03(\v2\x13.wqkv.v1.OldFormUseR\boldForms\x120\n" +
 	"\aarchive\x18) \x01(\v2\x16.wqkv.v1.ArchiveStatusR\aarchive\x12E\n" +
 	"\x11unavailable_files\x18* \x03(\v2\x18.wqkv.v1.UnavailableFileR\x10unavailableFiles\x12)\n" +
-	"\x04disk\x18+ \x01(\v2\x15.wqkv.v1.DiskForecastR\x04disk\x1a;\n" +
+	"\x04disk\x18+ \x01(\v2\x15.wqkv.v1.DiskForecastR\x04disk\x12/\n" +
+	"\bhot_keys\x18, \x03(\v2\x14.wqkv.v1.RequestRateR\ahotKeys\x123\n" +
+	"\n" +
+	"hot_shards\x18- \x03(\v2\x14.wqkv.v1.RequestRateR\thotShards\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"g\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x91\x01\n" +
 	"\x17GetClusterStatusRequest\x12%\n" +
 	"\x0einclude_shards\x18\x01 \x01(\bR\rincludeShards\x12%\n" +
-	"\x0einclude_events\x18\x02 \x01(\bR\rincludeEvents\"\xfb\b\n" +
+	"\x0einclude_events\x18\x02 \x01(\bR\rincludeEvents\x12(\n" +
+	"\x10include_hot_keys\x18\x03 \x01(\bR\x0eincludeHotKeys\"\xd5\t\n" +
 	"\vNodeSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -4266,7 +4617,11 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\fsuppressions\x18\x1e \x03(\v2\x14.wqkv.v1.SuppressionR\fsuppressions\x12)\n" +
 	"\x10awaits_admission\x18( \x01(\bR\x0fawaitsAdmission\x120\n" +
 	"\aarchive\x18) \x01(\v2\x16.wqkv.v1.ArchiveStatusR\aarchive\x12)\n" +
-	"\x04disk\x18* \x01(\v2\x15.wqkv.v1.DiskForecastR\x04disk\"\xbb\t\n" +
+	"\x04disk\x18* \x01(\v2\x15.wqkv.v1.DiskForecastR\x04disk\x12\x14\n" +
+	"\x05reach\x18+ \x01(\tR\x05reach\x12#\n" +
+	"\runheard_peers\x18, \x03(\tR\funheardPeers\x12\x1d\n" +
+	"\n" +
+	"is_drained\x18- \x01(\bR\tisDrained\"\xf4\v\n" +
 	"\rClusterStatus\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x1d\n" +
 	"\n" +
@@ -4298,7 +4653,22 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\aarchive\x18+ \x01(\v2\x16.wqkv.v1.ArchiveStatusR\aarchive\x122\n" +
 	"\x15shards_lacking_copies\x18, \x03(\rR\x13shardsLackingCopies\x12E\n" +
 	"\x11unavailable_files\x18- \x03(\v2\x18.wqkv.v1.UnavailableFileR\x10unavailableFiles\x120\n" +
-	"\x14shards_refusing_data\x18. \x03(\rR\x12shardsRefusingData\"^\n" +
+	"\x14shards_refusing_data\x18. \x03(\rR\x12shardsRefusingData\x12<\n" +
+	"\x0ecritical_zones\x18/ \x03(\v2\x15.wqkv.v1.CriticalZoneR\rcriticalZones\x12,\n" +
+	"\x12has_critical_zones\x180 \x01(\bR\x10hasCriticalZones\x122\n" +
+	"\n" +
+	"partitions\x181 \x03(\v2\x12.wqkv.v1.PartitionR\n" +
+	"partitions\x12/\n" +
+	"\bhot_keys\x182 \x03(\v2\x14.wqkv.v1.RequestRateR\ahotKeys\x123\n" +
+	"\n" +
+	"hot_shards\x183 \x03(\v2\x14.wqkv.v1.RequestRateR\thotShards\x121\n" +
+	"\x15hot_keys_are_filtered\x184 \x01(\bR\x12hotKeysAreFiltered\"Q\n" +
+	"\tPartition\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12.\n" +
+	"\x13serving_shard_count\x18\x02 \x01(\rR\x11servingShardCount\":\n" +
+	"\fCriticalZone\x12\x12\n" +
+	"\x04zone\x18\x01 \x01(\tR\x04zone\x12\x16\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\"^\n" +
 	"\x10ShowShardRequest\x12\x12\n" +
 	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x12\x16\n" +
 	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x12\x14\n" +
@@ -4322,7 +4692,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"B\n" +
 	"\x12ReplaceNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xde\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x9c\x02\n" +
 	"\x12MembershipResponse\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12\x12\n" +
@@ -4330,7 +4700,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x10shards_remaining\x18\x03 \x01(\rR\x0fshardsRemaining\x12#\n" +
 	"\rjoining_nodes\x18\x04 \x03(\tR\fjoiningNodes\x12\x18\n" +
 	"\awarning\x18\x05 \x01(\tR\awarning\x12)\n" +
-	"\x10readmitted_nodes\x18\x06 \x03(\tR\x0freadmittedNodes\"\xe7\x05\n" +
+	"\x10readmitted_nodes\x18\x06 \x03(\tR\x0freadmittedNodes\x12<\n" +
+	"\x0ecritical_zones\x18\a \x03(\v2\x15.wqkv.v1.CriticalZoneR\rcriticalZones\"\xe7\x05\n" +
 	"\x0fSetFaultRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12>\n" +
 	"\rnetwork_delay\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\fnetworkDelay\x128\n" +
@@ -4406,7 +4777,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x0etransit_amount\x18\x05 \x01(\x03R\rtransitAmount\x12#\n" +
 	"\rstalled_count\x18\x06 \x01(\x03R\fstalledCount\x128\n" +
 	"\x18idempotency_record_count\x18\a \x01(\x03R\x16idempotencyRecordCount\x12,\n" +
-	"\x12stopped_link_count\x18\b \x01(\x03R\x10stoppedLinkCount2\xcd\v\n" +
+	"\x12stopped_link_count\x18\b \x01(\x03R\x10stoppedLinkCount2\x98\f\n" +
 	"\x05Admin\x12=\n" +
 	"\vGetNodeInfo\x12\x1b.wqkv.v1.GetNodeInfoRequest\x1a\x11.wqkv.v1.NodeInfo\x123\n" +
 	"\x04Init\x12\x14.wqkv.v1.InitRequest\x1a\x15.wqkv.v1.InitResponse\x12C\n" +
@@ -4421,7 +4792,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"RemoveNode\x12\x1a.wqkv.v1.RemoveNodeRequest\x1a\x1b.wqkv.v1.MembershipResponse\x12G\n" +
 	"\vReplaceNode\x12\x1b.wqkv.v1.ReplaceNodeRequest\x1a\x1b.wqkv.v1.MembershipResponse\x12@\n" +
 	"\vGetSettings\x12\x1b.wqkv.v1.GetSettingsRequest\x1a\x14.wqkv.v1.SettingList\x12@\n" +
-	"\vSetSettings\x12\x1b.wqkv.v1.SetSettingsRequest\x1a\x14.wqkv.v1.SettingList\x12?\n" +
+	"\vSetSettings\x12\x1b.wqkv.v1.SetSettingsRequest\x1a\x14.wqkv.v1.SettingList\x12I\n" +
+	"\x0fGetImportGrants\x12\x1f.wqkv.v1.GetImportGrantsRequest\x1a\x15.wqkv.v1.ImportGrants\x12?\n" +
 	"\bSetFault\x12\x18.wqkv.v1.SetFaultRequest\x1a\x19.wqkv.v1.SetFaultResponse\x12T\n" +
 	"\x0fGetShardDigests\x12\x1f.wqkv.v1.GetShardDigestsRequest\x1a .wqkv.v1.GetShardDigestsResponse\x12Q\n" +
 	"\x0eClearLostState\x12\x1e.wqkv.v1.ClearLostStateRequest\x1a\x1f.wqkv.v1.ClearLostStateResponse\x12E\n" +
@@ -4446,168 +4818,183 @@ func file_wqkv_v1_admin_proto_rawDescGZIP() []byte {
 	return file_wqkv_v1_admin_proto_rawDescData
 }
 
-var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*ClusterSettings)(nil),         // 0: wqkv.v1.ClusterSettings
-	(*CheckArchiveFileRequest)(nil), // 1: wqkv.v1.CheckArchiveFileRequest
-	(*ArchiveFileCopy)(nil),         // 2: wqkv.v1.ArchiveFileCopy
-	(*DropArchiveFileRequest)(nil),  // 3: wqkv.v1.DropArchiveFileRequest
-	(*DropArchiveFileResponse)(nil), // 4: wqkv.v1.DropArchiveFileResponse
-	(*GetSettingsRequest)(nil),      // 5: wqkv.v1.GetSettingsRequest
-	(*SetSettingsRequest)(nil),      // 6: wqkv.v1.SetSettingsRequest
-	(*Setting)(nil),                 // 7: wqkv.v1.Setting
-	(*SettingList)(nil),             // 8: wqkv.v1.SettingList
-	(*OldFormUse)(nil),              // 9: wqkv.v1.OldFormUse
-	(*GetNodeInfoRequest)(nil),      // 10: wqkv.v1.GetNodeInfoRequest
-	(*NodeInfo)(nil),                // 11: wqkv.v1.NodeInfo
-	(*InitRequest)(nil),             // 12: wqkv.v1.InitRequest
-	(*InitResponse)(nil),            // 13: wqkv.v1.InitResponse
-	(*Member)(nil),                  // 14: wqkv.v1.Member
-	(*ShardStatus)(nil),             // 15: wqkv.v1.ShardStatus
-	(*PeerHealth)(nil),              // 16: wqkv.v1.PeerHealth
-	(*Suppression)(nil),             // 17: wqkv.v1.Suppression
-	(*BlockedMove)(nil),             // 18: wqkv.v1.BlockedMove
-	(*GetNodeStatusRequest)(nil),    // 19: wqkv.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),              // 20: wqkv.v1.NodeStatus
-	(*GetClusterStatusRequest)(nil), // 21: wqkv.v1.GetClusterStatusRequest
-	(*NodeSummary)(nil),             // 22: wqkv.v1.NodeSummary
-	(*ClusterStatus)(nil),           // 23: wqkv.v1.ClusterStatus
-	(*ShowShardRequest)(nil),        // 24: wqkv.v1.ShowShardRequest
-	(*ReweightRequest)(nil),         // 25: wqkv.v1.ReweightRequest
-	(*AddNodesRequest)(nil),         // 26: wqkv.v1.AddNodesRequest
-	(*AdmitNodeRequest)(nil),        // 27: wqkv.v1.AdmitNodeRequest
-	(*AdmitNodeResponse)(nil),       // 28: wqkv.v1.AdmitNodeResponse
-	(*DrainNodeRequest)(nil),        // 29: wqkv.v1.DrainNodeRequest
-	(*RemoveNodeRequest)(nil),       // 30: wqkv.v1.RemoveNodeRequest
-	(*ReplaceNodeRequest)(nil),      // 31: wqkv.v1.ReplaceNodeRequest
-	(*MembershipResponse)(nil),      // 32: wqkv.v1.MembershipResponse
-	(*SetFaultRequest)(nil),         // 33: wqkv.v1.SetFaultRequest
-	(*DurationRange)(nil),           // 34: wqkv.v1.DurationRange
-	(*SetFaultResponse)(nil),        // 35: wqkv.v1.SetFaultResponse
-	(*GetShardDigestsRequest)(nil),  // 36: wqkv.v1.GetShardDigestsRequest
-	(*ShardDigest)(nil),             // 37: wqkv.v1.ShardDigest
-	(*GetShardDigestsResponse)(nil), // 38: wqkv.v1.GetShardDigestsResponse
-	(*ClearLostStateRequest)(nil),   // 39: wqkv.v1.ClearLostStateRequest
-	(*ClearLostStateResponse)(nil),  // 40: wqkv.v1.ClearLostStateResponse
-	(*GrantTrustRequest)(nil),       // 41: wqkv.v1.GrantTrustRequest
-	(*TrustDisksRequest)(nil),       // 42: wqkv.v1.TrustDisksRequest
-	(*TrustDisksResponse)(nil),      // 43: wqkv.v1.TrustDisksResponse
-	(*InstallMapRequest)(nil),       // 44: wqkv.v1.InstallMapRequest
-	(*InstallMapResponse)(nil),      // 45: wqkv.v1.InstallMapResponse
-	(*PaymentStatus)(nil),           // 46: wqkv.v1.PaymentStatus
-	nil,                             // 47: wqkv.v1.SetSettingsRequest.ValuesEntry
-	nil,                             // 48: wqkv.v1.InitResponse.OmittedAddressesEntry
-	nil,                             // 49: wqkv.v1.NodeStatus.CountersEntry
-	nil,                             // 50: wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	nil,                             // 51: wqkv.v1.InstallMapRequest.AddressHintsEntry
-	(*durationpb.Duration)(nil),     // 52: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 53: google.protobuf.Timestamp
-	(*ArchiveStatus)(nil),           // 54: wqkv.v1.ArchiveStatus
-	(*Load)(nil),                    // 55: wqkv.v1.Load
-	(*Event)(nil),                   // 56: wqkv.v1.Event
-	(*UnavailableFile)(nil),         // 57: wqkv.v1.UnavailableFile
-	(*DiskForecast)(nil),            // 58: wqkv.v1.DiskForecast
+	(*GetImportGrantsRequest)(nil),  // 1: wqkv.v1.GetImportGrantsRequest
+	(*ImportGrants)(nil),            // 2: wqkv.v1.ImportGrants
+	(*CheckArchiveFileRequest)(nil), // 3: wqkv.v1.CheckArchiveFileRequest
+	(*ArchiveFileCopy)(nil),         // 4: wqkv.v1.ArchiveFileCopy
+	(*DropArchiveFileRequest)(nil),  // 5: wqkv.v1.DropArchiveFileRequest
+	(*DropArchiveFileResponse)(nil), // 6: wqkv.v1.DropArchiveFileResponse
+	(*GetSettingsRequest)(nil),      // 7: wqkv.v1.GetSettingsRequest
+	(*SetSettingsRequest)(nil),      // 8: wqkv.v1.SetSettingsRequest
+	(*Setting)(nil),                 // 9: wqkv.v1.Setting
+	(*SettingList)(nil),             // 10: wqkv.v1.SettingList
+	(*OldFormUse)(nil),              // 11: wqkv.v1.OldFormUse
+	(*GetNodeInfoRequest)(nil),      // 12: wqkv.v1.GetNodeInfoRequest
+	(*NodeInfo)(nil),                // 13: wqkv.v1.NodeInfo
+	(*InitRequest)(nil),             // 14: wqkv.v1.InitRequest
+	(*InitResponse)(nil),            // 15: wqkv.v1.InitResponse
+	(*Member)(nil),                  // 16: wqkv.v1.Member
+	(*ShardStatus)(nil),             // 17: wqkv.v1.ShardStatus
+	(*PeerHealth)(nil),              // 18: wqkv.v1.PeerHealth
+	(*Suppression)(nil),             // 19: wqkv.v1.Suppression
+	(*BlockedMove)(nil),             // 20: wqkv.v1.BlockedMove
+	(*GetNodeStatusRequest)(nil),    // 21: wqkv.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),              // 22: wqkv.v1.NodeStatus
+	(*GetClusterStatusRequest)(nil), // 23: wqkv.v1.GetClusterStatusRequest
+	(*NodeSummary)(nil),             // 24: wqkv.v1.NodeSummary
+	(*ClusterStatus)(nil),           // 25: wqkv.v1.ClusterStatus
+	(*Partition)(nil),               // 26: wqkv.v1.Partition
+	(*CriticalZone)(nil),            // 27: wqkv.v1.CriticalZone
+	(*ShowShardRequest)(nil),        // 28: wqkv.v1.ShowShardRequest
+	(*ReweightRequest)(nil),         // 29: wqkv.v1.ReweightRequest
+	(*AddNodesRequest)(nil),         // 30: wqkv.v1.AddNodesRequest
+	(*AdmitNodeRequest)(nil),        // 31: wqkv.v1.AdmitNodeRequest
+	(*AdmitNodeResponse)(nil),       // 32: wqkv.v1.AdmitNodeResponse
+	(*DrainNodeRequest)(nil),        // 33: wqkv.v1.DrainNodeRequest
+	(*RemoveNodeRequest)(nil),       // 34: wqkv.v1.RemoveNodeRequest
+	(*ReplaceNodeRequest)(nil),      // 35: wqkv.v1.ReplaceNodeRequest
+	(*MembershipResponse)(nil),      // 36: wqkv.v1.MembershipResponse
+	(*SetFaultRequest)(nil),         // 37: wqkv.v1.SetFaultRequest
+	(*DurationRange)(nil),           // 38: wqkv.v1.DurationRange
+	(*SetFaultResponse)(nil),        // 39: wqkv.v1.SetFaultResponse
+	(*GetShardDigestsRequest)(nil),  // 40: wqkv.v1.GetShardDigestsRequest
+	(*ShardDigest)(nil),             // 41: wqkv.v1.ShardDigest
+	(*GetShardDigestsResponse)(nil), // 42: wqkv.v1.GetShardDigestsResponse
+	(*ClearLostStateRequest)(nil),   // 43: wqkv.v1.ClearLostStateRequest
+	(*ClearLostStateResponse)(nil),  // 44: wqkv.v1.ClearLostStateResponse
+	(*GrantTrustRequest)(nil),       // 45: wqkv.v1.GrantTrustRequest
+	(*TrustDisksRequest)(nil),       // 46: wqkv.v1.TrustDisksRequest
+	(*TrustDisksResponse)(nil),      // 47: wqkv.v1.TrustDisksResponse
+	(*InstallMapRequest)(nil),       // 48: wqkv.v1.InstallMapRequest
+	(*InstallMapResponse)(nil),      // 49: wqkv.v1.InstallMapResponse
+	(*PaymentStatus)(nil),           // 50: wqkv.v1.PaymentStatus
+	nil,                             // 51: wqkv.v1.SetSettingsRequest.ValuesEntry
+	nil,                             // 52: wqkv.v1.InitResponse.OmittedAddressesEntry
+	nil,                             // 53: wqkv.v1.NodeStatus.CountersEntry
+	nil,                             // 54: wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	nil,                             // 55: wqkv.v1.InstallMapRequest.AddressHintsEntry
+	(*durationpb.Duration)(nil),     // 56: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 57: google.protobuf.Timestamp
+	(*ArchiveStatus)(nil),           // 58: wqkv.v1.ArchiveStatus
+	(*Load)(nil),                    // 59: wqkv.v1.Load
+	(*Event)(nil),                   // 60: wqkv.v1.Event
+	(*UnavailableFile)(nil),         // 61: wqkv.v1.UnavailableFile
+	(*DiskForecast)(nil),            // 62: wqkv.v1.DiskForecast
+	(*RequestRate)(nil),             // 63: wqkv.v1.RequestRate
 }
 var file_wqkv_v1_admin_proto_depIdxs = []int32{
-	52, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
-	52, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
-	52, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
-	52, // 3: wqkv.v1.ClusterSettings.history_retention:type_name -> google.protobuf.Duration
-	53, // 4: wqkv.v1.ArchiveFileCopy.sent_before:type_name -> google.protobuf.Timestamp
-	53, // 5: wqkv.v1.DropArchiveFileResponse.sent_before:type_name -> google.protobuf.Timestamp
-	47, // 6: wqkv.v1.SetSettingsRequest.values:type_name -> wqkv.v1.SetSettingsRequest.ValuesEntry
-	7,  // 7: wqkv.v1.SettingList.settings:type_name -> wqkv.v1.Setting
+	56, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
+	56, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
+	56, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
+	56, // 3: wqkv.v1.ClusterSettings.history_retention:type_name -> google.protobuf.Duration
+	57, // 4: wqkv.v1.ArchiveFileCopy.sent_before:type_name -> google.protobuf.Timestamp
+	57, // 5: wqkv.v1.DropArchiveFileResponse.sent_before:type_name -> google.protobuf.Timestamp
+	51, // 6: wqkv.v1.SetSettingsRequest.values:type_name -> wqkv.v1.SetSettingsRequest.ValuesEntry
+	9,  // 7: wqkv.v1.SettingList.settings:type_name -> wqkv.v1.Setting
 	0,  // 8: wqkv.v1.InitRequest.settings:type_name -> wqkv.v1.ClusterSettings
 	0,  // 9: wqkv.v1.InitResponse.settings:type_name -> wqkv.v1.ClusterSettings
-	48, // 10: wqkv.v1.InitResponse.omitted_addresses:type_name -> wqkv.v1.InitResponse.OmittedAddressesEntry
-	14, // 11: wqkv.v1.ShardStatus.members:type_name -> wqkv.v1.Member
-	14, // 12: wqkv.v1.ShardStatus.previous_members:type_name -> wqkv.v1.Member
-	46, // 13: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
-	54, // 14: wqkv.v1.ShardStatus.archive:type_name -> wqkv.v1.ArchiveStatus
-	11, // 15: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
-	15, // 16: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
-	16, // 17: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
-	49, // 18: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
-	55, // 19: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
-	56, // 20: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
-	17, // 21: wqkv.v1.NodeStatus.suppressions:type_name -> wqkv.v1.Suppression
-	18, // 22: wqkv.v1.NodeStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
-	9,  // 23: wqkv.v1.NodeStatus.old_forms:type_name -> wqkv.v1.OldFormUse
-	54, // 24: wqkv.v1.NodeStatus.archive:type_name -> wqkv.v1.ArchiveStatus
-	57, // 25: wqkv.v1.NodeStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
-	58, // 26: wqkv.v1.NodeStatus.disk:type_name -> wqkv.v1.DiskForecast
-	55, // 27: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
-	17, // 28: wqkv.v1.NodeSummary.suppressions:type_name -> wqkv.v1.Suppression
-	54, // 29: wqkv.v1.NodeSummary.archive:type_name -> wqkv.v1.ArchiveStatus
-	58, // 30: wqkv.v1.NodeSummary.disk:type_name -> wqkv.v1.DiskForecast
-	0,  // 31: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
-	22, // 32: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
-	15, // 33: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
-	55, // 34: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
-	56, // 35: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
-	46, // 36: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
-	18, // 37: wqkv.v1.ClusterStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
-	9,  // 38: wqkv.v1.ClusterStatus.old_forms:type_name -> wqkv.v1.OldFormUse
-	54, // 39: wqkv.v1.ClusterStatus.archive:type_name -> wqkv.v1.ArchiveStatus
-	57, // 40: wqkv.v1.ClusterStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
-	14, // 41: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
-	52, // 42: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
-	52, // 43: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
-	50, // 44: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	34, // 45: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
-	34, // 46: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
-	52, // 47: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
-	52, // 48: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
-	37, // 49: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
-	51, // 50: wqkv.v1.InstallMapRequest.address_hints:type_name -> wqkv.v1.InstallMapRequest.AddressHintsEntry
-	52, // 51: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
-	10, // 52: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
-	12, // 53: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
-	19, // 54: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
-	21, // 55: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
-	24, // 56: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
-	25, // 57: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
-	26, // 58: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
-	27, // 59: wqkv.v1.Admin.AdmitNode:input_type -> wqkv.v1.AdmitNodeRequest
-	29, // 60: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
-	30, // 61: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
-	31, // 62: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
-	5,  // 63: wqkv.v1.Admin.GetSettings:input_type -> wqkv.v1.GetSettingsRequest
-	6,  // 64: wqkv.v1.Admin.SetSettings:input_type -> wqkv.v1.SetSettingsRequest
-	33, // 65: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
-	36, // 66: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
-	39, // 67: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
-	41, // 68: wqkv.v1.Admin.GrantTrust:input_type -> wqkv.v1.GrantTrustRequest
-	42, // 69: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
-	1,  // 70: wqkv.v1.Admin.CheckArchiveFile:input_type -> wqkv.v1.CheckArchiveFileRequest
-	3,  // 71: wqkv.v1.Admin.DropArchiveFile:input_type -> wqkv.v1.DropArchiveFileRequest
-	44, // 72: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
-	11, // 73: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
-	13, // 74: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
-	20, // 75: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
-	23, // 76: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
-	15, // 77: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
-	15, // 78: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
-	32, // 79: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
-	28, // 80: wqkv.v1.Admin.AdmitNode:output_type -> wqkv.v1.AdmitNodeResponse
-	32, // 81: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
-	32, // 82: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
-	32, // 83: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
-	8,  // 84: wqkv.v1.Admin.GetSettings:output_type -> wqkv.v1.SettingList
-	8,  // 85: wqkv.v1.Admin.SetSettings:output_type -> wqkv.v1.SettingList
-	35, // 86: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
-	38, // 87: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
-	40, // 88: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
-	43, // 89: wqkv.v1.Admin.GrantTrust:output_type -> wqkv.v1.TrustDisksResponse
-	43, // 90: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
-	2,  // 91: wqkv.v1.Admin.CheckArchiveFile:output_type -> wqkv.v1.ArchiveFileCopy
-	4,  // 92: wqkv.v1.Admin.DropArchiveFile:output_type -> wqkv.v1.DropArchiveFileResponse
-	45, // 93: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
-	73, // [73:94] is the sub-list for method output_type
-	52, // [52:73] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	52, // 10: wqkv.v1.InitResponse.omitted_addresses:type_name -> wqkv.v1.InitResponse.OmittedAddressesEntry
+	27, // 11: wqkv.v1.InitResponse.critical_zones:type_name -> wqkv.v1.CriticalZone
+	16, // 12: wqkv.v1.ShardStatus.members:type_name -> wqkv.v1.Member
+	16, // 13: wqkv.v1.ShardStatus.previous_members:type_name -> wqkv.v1.Member
+	50, // 14: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	58, // 15: wqkv.v1.ShardStatus.archive:type_name -> wqkv.v1.ArchiveStatus
+	13, // 16: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
+	17, // 17: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
+	18, // 18: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
+	53, // 19: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
+	59, // 20: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
+	60, // 21: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
+	19, // 22: wqkv.v1.NodeStatus.suppressions:type_name -> wqkv.v1.Suppression
+	20, // 23: wqkv.v1.NodeStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
+	11, // 24: wqkv.v1.NodeStatus.old_forms:type_name -> wqkv.v1.OldFormUse
+	58, // 25: wqkv.v1.NodeStatus.archive:type_name -> wqkv.v1.ArchiveStatus
+	61, // 26: wqkv.v1.NodeStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
+	62, // 27: wqkv.v1.NodeStatus.disk:type_name -> wqkv.v1.DiskForecast
+	63, // 28: wqkv.v1.NodeStatus.hot_keys:type_name -> wqkv.v1.RequestRate
+	63, // 29: wqkv.v1.NodeStatus.hot_shards:type_name -> wqkv.v1.RequestRate
+	59, // 30: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
+	19, // 31: wqkv.v1.NodeSummary.suppressions:type_name -> wqkv.v1.Suppression
+	58, // 32: wqkv.v1.NodeSummary.archive:type_name -> wqkv.v1.ArchiveStatus
+	62, // 33: wqkv.v1.NodeSummary.disk:type_name -> wqkv.v1.DiskForecast
+	0,  // 34: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
+	24, // 35: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
+	17, // 36: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
+	59, // 37: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
+	60, // 38: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
+	50, // 39: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	20, // 40: wqkv.v1.ClusterStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
+	11, // 41: wqkv.v1.ClusterStatus.old_forms:type_name -> wqkv.v1.OldFormUse
+	58, // 42: wqkv.v1.ClusterStatus.archive:type_name -> wqkv.v1.ArchiveStatus
+	61, // 43: wqkv.v1.ClusterStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
+	27, // 44: wqkv.v1.ClusterStatus.critical_zones:type_name -> wqkv.v1.CriticalZone
+	26, // 45: wqkv.v1.ClusterStatus.partitions:type_name -> wqkv.v1.Partition
+	63, // 46: wqkv.v1.ClusterStatus.hot_keys:type_name -> wqkv.v1.RequestRate
+	63, // 47: wqkv.v1.ClusterStatus.hot_shards:type_name -> wqkv.v1.RequestRate
+	16, // 48: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
+	27, // 49: wqkv.v1.MembershipResponse.critical_zones:type_name -> wqkv.v1.CriticalZone
+	56, // 50: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
+	56, // 51: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
+	54, // 52: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	38, // 53: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
+	38, // 54: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
+	56, // 55: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
+	56, // 56: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
+	41, // 57: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
+	55, // 58: wqkv.v1.InstallMapRequest.address_hints:type_name -> wqkv.v1.InstallMapRequest.AddressHintsEntry
+	56, // 59: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
+	12, // 60: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
+	14, // 61: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
+	21, // 62: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
+	23, // 63: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
+	28, // 64: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
+	29, // 65: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
+	30, // 66: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
+	31, // 67: wqkv.v1.Admin.AdmitNode:input_type -> wqkv.v1.AdmitNodeRequest
+	33, // 68: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
+	34, // 69: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
+	35, // 70: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
+	7,  // 71: wqkv.v1.Admin.GetSettings:input_type -> wqkv.v1.GetSettingsRequest
+	8,  // 72: wqkv.v1.Admin.SetSettings:input_type -> wqkv.v1.SetSettingsRequest
+	1,  // 73: wqkv.v1.Admin.GetImportGrants:input_type -> wqkv.v1.GetImportGrantsRequest
+	37, // 74: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
+	40, // 75: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
+	43, // 76: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
+	45, // 77: wqkv.v1.Admin.GrantTrust:input_type -> wqkv.v1.GrantTrustRequest
+	46, // 78: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
+	3,  // 79: wqkv.v1.Admin.CheckArchiveFile:input_type -> wqkv.v1.CheckArchiveFileRequest
+	5,  // 80: wqkv.v1.Admin.DropArchiveFile:input_type -> wqkv.v1.DropArchiveFileRequest
+	48, // 81: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
+	13, // 82: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
+	15, // 83: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
+	22, // 84: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
+	25, // 85: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
+	17, // 86: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
+	17, // 87: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
+	36, // 88: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
+	32, // 89: wqkv.v1.Admin.AdmitNode:output_type -> wqkv.v1.AdmitNodeResponse
+	36, // 90: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
+	36, // 91: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
+	36, // 92: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
+	10, // 93: wqkv.v1.Admin.GetSettings:output_type -> wqkv.v1.SettingList
+	10, // 94: wqkv.v1.Admin.SetSettings:output_type -> wqkv.v1.SettingList
+	2,  // 95: wqkv.v1.Admin.GetImportGrants:output_type -> wqkv.v1.ImportGrants
+	39, // 96: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
+	42, // 97: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
+	44, // 98: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
+	47, // 99: wqkv.v1.Admin.GrantTrust:output_type -> wqkv.v1.TrustDisksResponse
+	47, // 100: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
+	4,  // 101: wqkv.v1.Admin.CheckArchiveFile:output_type -> wqkv.v1.ArchiveFileCopy
+	6,  // 102: wqkv.v1.Admin.DropArchiveFile:output_type -> wqkv.v1.DropArchiveFileResponse
+	49, // 103: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
+	82, // [82:104] is the sub-list for method output_type
+	60, // [60:82] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_admin_proto_init() }
@@ -4618,11 +5005,11 @@ func file_wqkv_v1_admin_proto_init() {
 	file_wqkv_v1_archive_proto_init()
 	file_wqkv_v1_kv_proto_init()
 	file_wqkv_v1_monitoring_proto_init()
-	file_wqkv_v1_admin_proto_msgTypes[24].OneofWrappers = []any{
+	file_wqkv_v1_admin_proto_msgTypes[28].OneofWrappers = []any{
 		(*ShowShardRequest_Key)(nil),
 		(*ShowShardRequest_Shard)(nil),
 	}
-	file_wqkv_v1_admin_proto_msgTypes[25].OneofWrappers = []any{
+	file_wqkv_v1_admin_proto_msgTypes[29].OneofWrappers = []any{
 		(*ReweightRequest_Key)(nil),
 		(*ReweightRequest_Shard)(nil),
 	}
@@ -4632,7 +5019,7 @@ func file_wqkv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wqkv_v1_admin_proto_rawDesc), len(file_wqkv_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   52,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

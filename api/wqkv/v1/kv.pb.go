@@ -73,7 +73,9 @@ type GetResponse struct {
 	Found bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
 	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	// 0 if the key does not exist. A key's version never repeats, even after a delete. A restore relies on the clock for that.
-	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// The value as a number, if it is a balance.
+	Balance       *int64 `protobuf:"varint,4,opt,name=balance,proto3,oneof" json:"balance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +127,13 @@ func (x *GetResponse) GetValue() []byte {
 func (x *GetResponse) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *GetResponse) GetBalance() int64 {
+	if x != nil && x.Balance != nil {
+		return *x.Balance
 	}
 	return 0
 }
@@ -220,11 +229,13 @@ func (x *BatchGetResponse) GetResults() []*BatchGetResult {
 }
 
 type BatchGetResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Found         bool                   `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
-	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	Version       uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Found   bool                   `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
+	Value   []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	Version uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// The value as a number, if it is a balance.
+	Balance       *int64 `protobuf:"varint,5,opt,name=balance,proto3,oneof" json:"balance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +294,13 @@ func (x *BatchGetResult) GetValue() []byte {
 func (x *BatchGetResult) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *BatchGetResult) GetBalance() int64 {
+	if x != nil && x.Balance != nil {
+		return *x.Balance
 	}
 	return 0
 }
@@ -434,7 +452,7 @@ type PutResponse struct {
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// The current value, if not applied. A repeat returns the value and version at the time of the repeat.
 	Value []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	// If not applied: version_mismatch or canceled.
+	// If not applied: version_mismatch, is_account or canceled.
 	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -603,7 +621,7 @@ type DeleteResponse struct {
 	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The version of the deletion, or the current version if not applied.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	// If not applied: version_mismatch or canceled.
+	// If not applied: version_mismatch, is_account or canceled.
 	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -783,7 +801,7 @@ type AddResponse struct {
 	// The new balance, or the current balance if not applied.
 	Balance int64  `protobuf:"varint,2,opt,name=balance,proto3" json:"balance,omitempty"`
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	// If not applied: not_found, below_min_balance, above_max_balance, overflow, not_a_number or canceled.
+	// If not applied: not_found, below_min_balance, above_max_balance, overflow, not_a_number, is_account or canceled.
 	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -862,6 +880,8 @@ type ResolveRequest struct {
 	//	*ResolveRequest_Hold
 	//	*ResolveRequest_Capture
 	//	*ResolveRequest_Void
+	//	*ResolveRequest_CreateAccount
+	//	*ResolveRequest_UpdateAccount
 	Write isResolveRequest_Write `protobuf_oneof:"write"`
 	// Refused from API version 5 on, because a wrong key reported an applied write as canceled.
 	//
@@ -977,6 +997,24 @@ func (x *ResolveRequest) GetVoid() *VoidRequest {
 	return nil
 }
 
+func (x *ResolveRequest) GetCreateAccount() *CreateAccountRequest {
+	if x != nil {
+		if x, ok := x.Write.(*ResolveRequest_CreateAccount); ok {
+			return x.CreateAccount
+		}
+	}
+	return nil
+}
+
+func (x *ResolveRequest) GetUpdateAccount() *UpdateAccountRequest {
+	if x != nil {
+		if x, ok := x.Write.(*ResolveRequest_UpdateAccount); ok {
+			return x.UpdateAccount
+		}
+	}
+	return nil
+}
+
 // Deprecated: Marked as deprecated in wqkv/v1/kv.proto.
 func (x *ResolveRequest) GetKey() string {
 	if x != nil {
@@ -1041,6 +1079,14 @@ type ResolveRequest_Void struct {
 	Void *VoidRequest `protobuf:"bytes,11,opt,name=void,proto3,oneof"`
 }
 
+type ResolveRequest_CreateAccount struct {
+	CreateAccount *CreateAccountRequest `protobuf:"bytes,12,opt,name=create_account,json=createAccount,proto3,oneof"`
+}
+
+type ResolveRequest_UpdateAccount struct {
+	UpdateAccount *UpdateAccountRequest `protobuf:"bytes,13,opt,name=update_account,json=updateAccount,proto3,oneof"`
+}
+
 func (*ResolveRequest_Put) isResolveRequest_Write() {}
 
 func (*ResolveRequest_Delete) isResolveRequest_Write() {}
@@ -1054,6 +1100,10 @@ func (*ResolveRequest_Hold) isResolveRequest_Write() {}
 func (*ResolveRequest_Capture) isResolveRequest_Write() {}
 
 func (*ResolveRequest_Void) isResolveRequest_Write() {}
+
+func (*ResolveRequest_CreateAccount) isResolveRequest_Write() {}
+
+func (*ResolveRequest_UpdateAccount) isResolveRequest_Write() {}
 
 type ResolveResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1071,10 +1121,15 @@ type ResolveResponse struct {
 	// Set if applied is false.
 	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The version and the balance of the first outcome. For a payment they are those of from.
+	// For CreateAccount and UpdateAccount, version is their rules_version.
 	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	Balance int64  `protobuf:"varint,5,opt,name=balance,proto3" json:"balance,omitempty"`
 	// As in HoldResponse.
-	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// As in TransferResponse.
+	FailedLegIndex uint32 `protobuf:"varint,7,opt,name=failed_leg_index,json=failedLegIndex,proto3" json:"failed_leg_index,omitempty"`
+	// For a Transfer, as in its response.
+	Refunded      bool `protobuf:"varint,8,opt,name=refunded,proto3" json:"refunded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1151,6 +1206,83 @@ func (x *ResolveResponse) GetExpiresAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *ResolveResponse) GetFailedLegIndex() uint32 {
+	if x != nil {
+		return x.FailedLegIndex
+	}
+	return 0
+}
+
+func (x *ResolveResponse) GetRefunded() bool {
+	if x != nil {
+		return x.Refunded
+	}
+	return false
+}
+
+// Leg moves an amount between two different keys of one asset.
+type Leg struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// At least 1.
+	Amount        int64 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leg) Reset() {
+	*x = Leg{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leg) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leg) ProtoMessage() {}
+
+func (x *Leg) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leg.ProtoReflect.Descriptor instead.
+func (*Leg) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Leg) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Leg) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Leg) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+// Either from, to and amount, or legs.
 type TransferRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Two different keys. Both must exist and hold a balance.
@@ -1162,8 +1294,8 @@ type TransferRequest struct {
 	RequestId string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// 1 to 255 bytes, scoped to from, in place of request_id. It names one write, by default for good.
 	IdempotencyKey string `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	// The lowest allowed balance of from. Default: 0.
-	MinBalance int64 `protobuf:"varint,6,opt,name=min_balance,json=minBalance,proto3" json:"min_balance,omitempty"`
+	// The lowest allowed balance of from, or of the first leg's. The default is 0 for a plain key. For an account, it can only tighten the rule.
+	MinBalance *int64 `protobuf:"varint,6,opt,name=min_balance,json=minBalance,proto3,oneof" json:"min_balance,omitempty"`
 	// Refused from API version 5 on: call Hold. The field stays so that no hold is ever paid at once.
 	//
 	// Deprecated: Marked as deprecated in wqkv/v1/kv.proto.
@@ -1172,14 +1304,17 @@ type TransferRequest struct {
 	// A cluster that can forget keys requires it: see the setting require_first_sent_at.
 	FirstSentAt *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
 	// Up to 256 bytes of text for the history. It is an argument, so a resend and a Resolve repeat it.
-	Metadata      string `protobuf:"bytes,9,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Metadata string `protobuf:"bytes,9,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// 1 to 16 legs, which all apply or none. No key both pays and receives. The from of the first leg stands for from in every
+	// other field and method, and every other payer must be an account.
+	Legs          []*Leg `protobuf:"bytes,10,rep,name=legs,proto3" json:"legs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[13]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1326,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[13]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1339,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{13}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TransferRequest) GetFrom() string {
@@ -1243,8 +1378,8 @@ func (x *TransferRequest) GetIdempotencyKey() string {
 }
 
 func (x *TransferRequest) GetMinBalance() int64 {
-	if x != nil {
-		return x.MinBalance
+	if x != nil && x.MinBalance != nil {
+		return *x.MinBalance
 	}
 	return 0
 }
@@ -1271,23 +1406,36 @@ func (x *TransferRequest) GetMetadata() string {
 	return ""
 }
 
+func (x *TransferRequest) GetLegs() []*Leg {
+	if x != nil {
+		return x.Legs
+	}
+	return nil
+}
+
 type TransferResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The balance of from after the debit or, if not applied, without it.
 	FromBalance int64 `protobuf:"varint,2,opt,name=from_balance,json=fromBalance,proto3" json:"from_balance,omitempty"`
-	// If not applied: not_found, not_a_number, below_min_balance or overflow for from;
-	// destination_not_found, destination_not_a_number or destination_overflow for to; or canceled.
+	// If not applied: not_found, not_a_number, below_min_balance, overflow, debits_blocked, account_closed or not_an_account
+	// for a payer; destination_ and not_found, not_a_number, overflow, credits_blocked, account_closed or above_max_balance
+	// for a payee; asset_mismatch; or canceled.
 	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The version of from that goes with from_balance.
-	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// If reason concerns a key: the first leg that names it, from 0. Otherwise 0.
+	FailedLegIndex uint32 `protobuf:"varint,5,opt,name=failed_leg_index,json=failedLegIndex,proto3" json:"failed_leg_index,omitempty"`
+	// The plain key from was debited before to rejected the transfer, and has its money back at version.
+	// Any other rejection has changed no version.
+	Refunded      bool `protobuf:"varint,6,opt,name=refunded,proto3" json:"refunded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TransferResponse) Reset() {
 	*x = TransferResponse{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[14]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1447,7 @@ func (x *TransferResponse) String() string {
 func (*TransferResponse) ProtoMessage() {}
 
 func (x *TransferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[14]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1460,7 @@ func (x *TransferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferResponse.ProtoReflect.Descriptor instead.
 func (*TransferResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{14}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TransferResponse) GetApplied() bool {
@@ -1343,6 +1491,21 @@ func (x *TransferResponse) GetVersion() uint64 {
 	return 0
 }
 
+func (x *TransferResponse) GetFailedLegIndex() uint32 {
+	if x != nil {
+		return x.FailedLegIndex
+	}
+	return 0
+}
+
+func (x *TransferResponse) GetRefunded() bool {
+	if x != nil {
+		return x.Refunded
+	}
+	return false
+}
+
+// Either from, to and amount, or legs.
 type HoldRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Two different keys. from must exist and hold a balance. to is checked only by the Capture.
@@ -1354,22 +1517,24 @@ type HoldRequest struct {
 	RequestId string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// 1 to 255 bytes, scoped to from, in place of request_id. It names one write, by default for good.
 	IdempotencyKey string `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	// The lowest allowed balance of from. Default: 0.
-	MinBalance int64 `protobuf:"varint,6,opt,name=min_balance,json=minBalance,proto3" json:"min_balance,omitempty"`
+	// The lowest allowed balance of from, or of the first leg's. The default is 0 for a plain key. For an account, it can only tighten the rule.
+	MinBalance *int64 `protobuf:"varint,6,opt,name=min_balance,json=minBalance,proto3,oneof" json:"min_balance,omitempty"`
 	// Required: the time after which the amount returns to from, from 1 ms to 366 days.
 	HoldTimeout *durationpb.Duration `protobuf:"bytes,7,opt,name=hold_timeout,json=holdTimeout,proto3" json:"hold_timeout,omitempty"`
 	// With idempotency_key: the time of the first send, which every resend repeats.
 	// A cluster that can forget keys requires it: see the setting require_first_sent_at.
 	FirstSentAt *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
 	// Up to 256 bytes of text for the history. It is an argument, so a resend and a Resolve repeat it.
-	Metadata      string `protobuf:"bytes,9,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Metadata string `protobuf:"bytes,9,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// As in TransferRequest. Each payer holds its amounts.
+	Legs          []*Leg `protobuf:"bytes,10,rep,name=legs,proto3" json:"legs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[15]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1546,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[15]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1559,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{15}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HoldRequest) GetFrom() string {
@@ -1433,8 +1598,8 @@ func (x *HoldRequest) GetIdempotencyKey() string {
 }
 
 func (x *HoldRequest) GetMinBalance() int64 {
-	if x != nil {
-		return x.MinBalance
+	if x != nil && x.MinBalance != nil {
+		return *x.MinBalance
 	}
 	return 0
 }
@@ -1460,24 +1625,33 @@ func (x *HoldRequest) GetMetadata() string {
 	return ""
 }
 
+func (x *HoldRequest) GetLegs() []*Leg {
+	if x != nil {
+		return x.Legs
+	}
+	return nil
+}
+
 type HoldResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The balance of from after the debit or, if not applied, without it.
 	FromBalance int64 `protobuf:"varint,2,opt,name=from_balance,json=fromBalance,proto3" json:"from_balance,omitempty"`
-	// If not applied: not_found, not_a_number, below_min_balance, overflow or canceled.
+	// If not applied: a payer's reason as in TransferResponse, or canceled.
 	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The version of from that goes with from_balance.
 	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	// No Capture applies from this time on. It is set while the hold is open, from protocol version 5.
-	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// As in TransferResponse.
+	FailedLegIndex uint32 `protobuf:"varint,6,opt,name=failed_leg_index,json=failedLegIndex,proto3" json:"failed_leg_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HoldResponse) Reset() {
 	*x = HoldResponse{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[16]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1663,7 @@ func (x *HoldResponse) String() string {
 func (*HoldResponse) ProtoMessage() {}
 
 func (x *HoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[16]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1676,7 @@ func (x *HoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldResponse.ProtoReflect.Descriptor instead.
 func (*HoldResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{16}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HoldResponse) GetApplied() bool {
@@ -1540,14 +1714,21 @@ func (x *HoldResponse) GetExpiresAt() *timestamppb.Timestamp {
 	return nil
 }
 
-// Exactly one of amount and capture_all is required. A repeat returns the first outcome.
+func (x *HoldResponse) GetFailedLegIndex() uint32 {
+	if x != nil {
+		return x.FailedLegIndex
+	}
+	return 0
+}
+
+// Exactly one of amount, leg_amounts and capture_all is required. A repeat returns the first outcome.
 type CaptureRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	// Exactly one of these two is the identity of the Hold.
 	RequestId      string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	// From 1 to the held amount. The rest returns to from.
+	// For a hold of one leg: from 1 to the held amount. The rest returns to from.
 	Amount *int64 `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
 	// With idempotency_key: a time not after the hold's first send. Without it, a hold that has no record
 	// is not canceled, and the call fails as expired, once the shard has forgotten any key or was restored.
@@ -1555,14 +1736,16 @@ type CaptureRequest struct {
 	// Captures the whole held amount.
 	CaptureAll *bool `protobuf:"varint,6,opt,name=capture_all,json=captureAll,proto3,oneof" json:"capture_all,omitempty"`
 	// Up to 256 bytes of text for the history. That of the call which closes the hold counts.
-	Metadata      string `protobuf:"bytes,7,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Metadata string `protobuf:"bytes,7,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// One amount for each leg of the hold, from 0 to the leg's, and not all 0. The rest returns to each payer.
+	LegAmounts    []int64 `protobuf:"varint,8,rep,packed,name=leg_amounts,json=legAmounts,proto3" json:"leg_amounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CaptureRequest) Reset() {
 	*x = CaptureRequest{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[17]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1757,7 @@ func (x *CaptureRequest) String() string {
 func (*CaptureRequest) ProtoMessage() {}
 
 func (x *CaptureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[17]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1770,7 @@ func (x *CaptureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureRequest.ProtoReflect.Descriptor instead.
 func (*CaptureRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{17}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CaptureRequest) GetFrom() string {
@@ -1639,19 +1822,30 @@ func (x *CaptureRequest) GetMetadata() string {
 	return ""
 }
 
+func (x *CaptureRequest) GetLegAmounts() []int64 {
+	if x != nil {
+		return x.LegAmounts
+	}
+	return nil
+}
+
 type CaptureResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	// If not applied: hold_not_found, hold_expired or hold_voided; amount_exceeds_hold or canceled, which leave the
-	// hold open; or a destination reason as in TransferResponse, after which all has returned to from.
-	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// hold open; or a reason as in TransferResponse, after which all has returned to the payers.
+	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// These three are as in TransferResponse. With a version of 0, as after hold_not_found, from_balance says nothing.
+	FailedLegIndex uint32 `protobuf:"varint,3,opt,name=failed_leg_index,json=failedLegIndex,proto3" json:"failed_leg_index,omitempty"`
+	FromBalance    int64  `protobuf:"varint,4,opt,name=from_balance,json=fromBalance,proto3" json:"from_balance,omitempty"`
+	Version        uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CaptureResponse) Reset() {
 	*x = CaptureResponse{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[18]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1857,7 @@ func (x *CaptureResponse) String() string {
 func (*CaptureResponse) ProtoMessage() {}
 
 func (x *CaptureResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[18]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1870,7 @@ func (x *CaptureResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureResponse.ProtoReflect.Descriptor instead.
 func (*CaptureResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{18}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CaptureResponse) GetApplied() bool {
@@ -1691,6 +1885,27 @@ func (x *CaptureResponse) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *CaptureResponse) GetFailedLegIndex() uint32 {
+	if x != nil {
+		return x.FailedLegIndex
+	}
+	return 0
+}
+
+func (x *CaptureResponse) GetFromBalance() int64 {
+	if x != nil {
+		return x.FromBalance
+	}
+	return 0
+}
+
+func (x *CaptureResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // A repeat returns the first outcome.
@@ -1710,7 +1925,7 @@ type VoidRequest struct {
 
 func (x *VoidRequest) Reset() {
 	*x = VoidRequest{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[19]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1937,7 @@ func (x *VoidRequest) String() string {
 func (*VoidRequest) ProtoMessage() {}
 
 func (x *VoidRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[19]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1950,7 @@ func (x *VoidRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidRequest.ProtoReflect.Descriptor instead.
 func (*VoidRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{19}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VoidRequest) GetFrom() string {
@@ -1777,15 +1992,19 @@ type VoidResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	// If not applied: hold_not_found, hold_expired or canceled; hold_captured, once to has the money; or the
-	// destination reason of a Capture, after which all has returned to from.
-	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// reason that rejected a Capture, after which all has returned to the payers.
+	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// These three are as in TransferResponse. With a version of 0, as after hold_not_found, from_balance says nothing.
+	FailedLegIndex uint32 `protobuf:"varint,3,opt,name=failed_leg_index,json=failedLegIndex,proto3" json:"failed_leg_index,omitempty"`
+	FromBalance    int64  `protobuf:"varint,4,opt,name=from_balance,json=fromBalance,proto3" json:"from_balance,omitempty"`
+	Version        uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VoidResponse) Reset() {
 	*x = VoidResponse{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[20]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +2016,7 @@ func (x *VoidResponse) String() string {
 func (*VoidResponse) ProtoMessage() {}
 
 func (x *VoidResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[20]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +2029,7 @@ func (x *VoidResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidResponse.ProtoReflect.Descriptor instead.
 func (*VoidResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{20}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *VoidResponse) GetApplied() bool {
@@ -1827,6 +2046,854 @@ func (x *VoidResponse) GetReason() string {
 	return ""
 }
 
+func (x *VoidResponse) GetFailedLegIndex() uint32 {
+	if x != nil {
+		return x.FailedLegIndex
+	}
+	return 0
+}
+
+func (x *VoidResponse) GetFromBalance() int64 {
+	if x != nil {
+		return x.FromBalance
+	}
+	return 0
+}
+
+func (x *VoidResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// In a request, an absent field is unchanged. An account starts with a min_balance of 0, no max_balance, and no block.
+type AccountRules struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No debit takes the balance below this.
+	MinBalance *int64 `protobuf:"varint,1,opt,name=min_balance,json=minBalance,proto3,oneof" json:"min_balance,omitempty"`
+	// No credit takes the sum of the balance and the held amount above this.
+	MaxBalance     *int64 `protobuf:"varint,2,opt,name=max_balance,json=maxBalance,proto3,oneof" json:"max_balance,omitempty"`
+	DebitsBlocked  *bool  `protobuf:"varint,3,opt,name=debits_blocked,json=debitsBlocked,proto3,oneof" json:"debits_blocked,omitempty"`
+	CreditsBlocked *bool  `protobuf:"varint,4,opt,name=credits_blocked,json=creditsBlocked,proto3,oneof" json:"credits_blocked,omitempty"`
+	// A closed account neither pays nor receives. Only an empty one can be closed.
+	Closed        *bool `protobuf:"varint,5,opt,name=closed,proto3,oneof" json:"closed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountRules) Reset() {
+	*x = AccountRules{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountRules) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountRules) ProtoMessage() {}
+
+func (x *AccountRules) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountRules.ProtoReflect.Descriptor instead.
+func (*AccountRules) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *AccountRules) GetMinBalance() int64 {
+	if x != nil && x.MinBalance != nil {
+		return *x.MinBalance
+	}
+	return 0
+}
+
+func (x *AccountRules) GetMaxBalance() int64 {
+	if x != nil && x.MaxBalance != nil {
+		return *x.MaxBalance
+	}
+	return 0
+}
+
+func (x *AccountRules) GetDebitsBlocked() bool {
+	if x != nil && x.DebitsBlocked != nil {
+		return *x.DebitsBlocked
+	}
+	return false
+}
+
+func (x *AccountRules) GetCreditsBlocked() bool {
+	if x != nil && x.CreditsBlocked != nil {
+		return *x.CreditsBlocked
+	}
+	return false
+}
+
+func (x *AccountRules) GetClosed() bool {
+	if x != nil && x.Closed != nil {
+		return *x.Closed
+	}
+	return false
+}
+
+type CreateAccountRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// 1 to 16 ASCII letters and digits, and after the first also "_", "." and "-", such as USD. It never changes.
+	Asset string        `protobuf:"bytes,2,opt,name=asset,proto3" json:"asset,omitempty"`
+	Rules *AccountRules `protobuf:"bytes,3,opt,name=rules,proto3" json:"rules,omitempty"`
+	// 0: the key must not exist, and gets the balance 0. Otherwise the plain key with this version becomes the account, and keeps its balance.
+	ExpectedVersion uint64 `protobuf:"varint,4,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	// A UUIDv7, or a UUIDv8 with that layout. A repeat returns the first outcome.
+	RequestId string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// 1 to 255 bytes, scoped to key, in place of request_id. It names one write, by default for good.
+	IdempotencyKey string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// With idempotency_key: the time of the first send, which every resend repeats.
+	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateAccountRequest) Reset() {
+	*x = CreateAccountRequest{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateAccountRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateAccountRequest) ProtoMessage() {}
+
+func (x *CreateAccountRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateAccountRequest.ProtoReflect.Descriptor instead.
+func (*CreateAccountRequest) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *CreateAccountRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *CreateAccountRequest) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
+func (x *CreateAccountRequest) GetRules() *AccountRules {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *CreateAccountRequest) GetExpectedVersion() uint64 {
+	if x != nil {
+		return x.ExpectedVersion
+	}
+	return 0
+}
+
+func (x *CreateAccountRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *CreateAccountRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *CreateAccountRequest) GetFirstSentAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FirstSentAt
+	}
+	return nil
+}
+
+type CreateAccountResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
+	// If not applied: is_account, version_mismatch, not_a_number, overflow, not_empty or canceled.
+	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Set if applied.
+	RulesVersion uint64 `protobuf:"varint,3,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	// The key's current version, after version_mismatch.
+	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateAccountResponse) Reset() {
+	*x = CreateAccountResponse{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateAccountResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateAccountResponse) ProtoMessage() {}
+
+func (x *CreateAccountResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateAccountResponse.ProtoReflect.Descriptor instead.
+func (*CreateAccountResponse) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *CreateAccountResponse) GetApplied() bool {
+	if x != nil {
+		return x.Applied
+	}
+	return false
+}
+
+func (x *CreateAccountResponse) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *CreateAccountResponse) GetRulesVersion() uint64 {
+	if x != nil {
+		return x.RulesVersion
+	}
+	return 0
+}
+
+func (x *CreateAccountResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type UpdateAccountRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// At least one field is required.
+	Rules *AccountRules `protobuf:"bytes,2,opt,name=rules,proto3" json:"rules,omitempty"`
+	// Apply only if the rules have this version. Payments do not change it.
+	ExpectedRulesVersion *uint64 `protobuf:"varint,3,opt,name=expected_rules_version,json=expectedRulesVersion,proto3,oneof" json:"expected_rules_version,omitempty"`
+	// A UUIDv7, or a UUIDv8 with that layout. A repeat returns the first outcome.
+	RequestId string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// 1 to 255 bytes, scoped to key, in place of request_id. It names one write, by default for good.
+	IdempotencyKey string `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// With idempotency_key: the time of the first send, which every resend repeats.
+	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateAccountRequest) Reset() {
+	*x = UpdateAccountRequest{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateAccountRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateAccountRequest) ProtoMessage() {}
+
+func (x *UpdateAccountRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateAccountRequest.ProtoReflect.Descriptor instead.
+func (*UpdateAccountRequest) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *UpdateAccountRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *UpdateAccountRequest) GetRules() *AccountRules {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *UpdateAccountRequest) GetExpectedRulesVersion() uint64 {
+	if x != nil && x.ExpectedRulesVersion != nil {
+		return *x.ExpectedRulesVersion
+	}
+	return 0
+}
+
+func (x *UpdateAccountRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *UpdateAccountRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *UpdateAccountRequest) GetFirstSentAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FirstSentAt
+	}
+	return nil
+}
+
+type UpdateAccountResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
+	// If not applied: not_an_account, version_mismatch, not_empty or canceled.
+	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The version of the new rules or, after version_mismatch, of the current ones.
+	RulesVersion  uint64 `protobuf:"varint,3,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateAccountResponse) Reset() {
+	*x = UpdateAccountResponse{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateAccountResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateAccountResponse) ProtoMessage() {}
+
+func (x *UpdateAccountResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateAccountResponse.ProtoReflect.Descriptor instead.
+func (*UpdateAccountResponse) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *UpdateAccountResponse) GetApplied() bool {
+	if x != nil {
+		return x.Applied
+	}
+	return false
+}
+
+func (x *UpdateAccountResponse) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *UpdateAccountResponse) GetRulesVersion() uint64 {
+	if x != nil {
+		return x.RulesVersion
+	}
+	return 0
+}
+
+type GetAccountRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAccountRequest) Reset() {
+	*x = GetAccountRequest{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAccountRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAccountRequest) ProtoMessage() {}
+
+func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
+func (*GetAccountRequest) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *GetAccountRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+type GetAccountResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Found bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
+	// If not found: not_found, or not_an_account for a plain key.
+	Reason        string   `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Account       *Account `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAccountResponse) Reset() {
+	*x = GetAccountResponse{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAccountResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAccountResponse) ProtoMessage() {}
+
+func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
+func (*GetAccountResponse) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *GetAccountResponse) GetFound() bool {
+	if x != nil {
+		return x.Found
+	}
+	return false
+}
+
+func (x *GetAccountResponse) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *GetAccountResponse) GetAccount() *Account {
+	if x != nil {
+		return x.Account
+	}
+	return nil
+}
+
+type Account struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Asset string                 `protobuf:"bytes,1,opt,name=asset,proto3" json:"asset,omitempty"`
+	// max_balance is absent if there is none.
+	Rules        *AccountRules `protobuf:"bytes,2,opt,name=rules,proto3" json:"rules,omitempty"`
+	RulesVersion uint64        `protobuf:"varint,3,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	// It excludes held_amount.
+	Balance    int64 `protobuf:"varint,4,opt,name=balance,proto3" json:"balance,omitempty"`
+	HeldAmount int64 `protobuf:"varint,5,opt,name=held_amount,json=heldAmount,proto3" json:"held_amount,omitempty"`
+	// What the payments in progress may yet take and add, both positive, and their number.
+	PendingDebits  int64  `protobuf:"varint,6,opt,name=pending_debits,json=pendingDebits,proto3" json:"pending_debits,omitempty"`
+	PendingCredits int64  `protobuf:"varint,7,opt,name=pending_credits,json=pendingCredits,proto3" json:"pending_credits,omitempty"`
+	PendingCount   uint32 `protobuf:"varint,8,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Account) Reset() {
+	*x = Account{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Account) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Account) ProtoMessage() {}
+
+func (x *Account) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Account.ProtoReflect.Descriptor instead.
+func (*Account) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Account) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
+func (x *Account) GetRules() *AccountRules {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *Account) GetRulesVersion() uint64 {
+	if x != nil {
+		return x.RulesVersion
+	}
+	return 0
+}
+
+func (x *Account) GetBalance() int64 {
+	if x != nil {
+		return x.Balance
+	}
+	return 0
+}
+
+func (x *Account) GetHeldAmount() int64 {
+	if x != nil {
+		return x.HeldAmount
+	}
+	return 0
+}
+
+func (x *Account) GetPendingDebits() int64 {
+	if x != nil {
+		return x.PendingDebits
+	}
+	return 0
+}
+
+func (x *Account) GetPendingCredits() int64 {
+	if x != nil {
+		return x.PendingCredits
+	}
+	return 0
+}
+
+func (x *Account) GetPendingCount() uint32 {
+	if x != nil {
+		return x.PendingCount
+	}
+	return 0
+}
+
+type ListHoldsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An account or a plain key.
+	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The page size, at most 1,000. Default: 100.
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Empty for the first page, then the cursor of the previous response.
+	Cursor        string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHoldsRequest) Reset() {
+	*x = ListHoldsRequest{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHoldsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHoldsRequest) ProtoMessage() {}
+
+func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
+func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ListHoldsRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ListHoldsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListHoldsRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+type ListHoldsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Holds []*OpenHold            `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
+	// Empty after the last page. An earlier page may contain fewer than limit holds.
+	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHoldsResponse) Reset() {
+	*x = ListHoldsResponse{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHoldsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHoldsResponse) ProtoMessage() {}
+
+func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
+func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ListHoldsResponse) GetHolds() []*OpenHold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+func (x *ListHoldsResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+type OpenHold struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// from, and request_id or idempotency_key, name the hold in a Capture or a Void.
+	From           string `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	RequestId      string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// What the hold keeps of the listed key's money.
+	Amount int64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	// All legs if the listed key is from, and otherwise those that it pays.
+	Legs      []*Leg                 `protobuf:"bytes,5,rep,name=legs,proto3" json:"legs,omitempty"`
+	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	Metadata  string                 `protobuf:"bytes,7,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// The payment has ended, and amount returns once it fits the plain key.
+	DeferredRefund bool `protobuf:"varint,8,opt,name=deferred_refund,json=deferredRefund,proto3" json:"deferred_refund,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *OpenHold) Reset() {
+	*x = OpenHold{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenHold) ProtoMessage() {}
+
+func (x *OpenHold) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenHold.ProtoReflect.Descriptor instead.
+func (*OpenHold) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *OpenHold) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *OpenHold) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *OpenHold) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *OpenHold) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *OpenHold) GetLegs() []*Leg {
+	if x != nil {
+		return x.Legs
+	}
+	return nil
+}
+
+func (x *OpenHold) GetExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return nil
+}
+
+func (x *OpenHold) GetMetadata() string {
+	if x != nil {
+		return x.Metadata
+	}
+	return ""
+}
+
+func (x *OpenHold) GetDeferredRefund() bool {
+	if x != nil {
+		return x.DeferredRefund
+	}
+	return false
+}
+
 type ScanRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
@@ -1840,7 +2907,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[21]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +2919,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[21]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +2932,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{21}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ScanRequest) GetPrefix() string {
@@ -1900,7 +2967,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[22]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2979,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[22]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2992,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{22}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ScanResponse) GetEntries() []*Entry {
@@ -1943,17 +3010,19 @@ func (x *ScanResponse) GetCursor() string {
 }
 
 type Entry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value   []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// The value as a number, if it is a balance.
+	Balance       *int64 `protobuf:"varint,4,opt,name=balance,proto3,oneof" json:"balance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[23]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +3034,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[23]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +3047,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{23}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Entry) GetKey() string {
@@ -1998,6 +3067,13 @@ func (x *Entry) GetValue() []byte {
 func (x *Entry) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Entry) GetBalance() int64 {
+	if x != nil && x.Balance != nil {
+		return *x.Balance
 	}
 	return 0
 }
@@ -2024,14 +3100,16 @@ type Change struct {
 	RequestId      string `protobuf:"bytes,9,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Metadata       string `protobuf:"bytes,10,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	// The clock of the shard's leader. It need not rise with version.
-	Time          *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=time,proto3" json:"time,omitempty"`
+	Time *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=time,proto3" json:"time,omitempty"`
+	// For a payment with several legs: those that name this key. counterparty is then empty, unless there is only one.
+	Legs          []*ChangeLeg `protobuf:"bytes,12,rep,name=legs,proto3" json:"legs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[24]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +3121,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[24]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +3134,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{24}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Change) GetKey() string {
@@ -2136,6 +3214,75 @@ func (x *Change) GetTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Change) GetLegs() []*ChangeLeg {
+	if x != nil {
+		return x.Legs
+	}
+	return nil
+}
+
+type ChangeLeg struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The leg's position in its payment, from 0.
+	LegIndex     uint32 `protobuf:"varint,1,opt,name=leg_index,json=legIndex,proto3" json:"leg_index,omitempty"`
+	Counterparty string `protobuf:"bytes,2,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
+	// Never negative. Of a capture it is the captured part.
+	Amount        int64 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeLeg) Reset() {
+	*x = ChangeLeg{}
+	mi := &file_wqkv_v1_kv_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeLeg) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeLeg) ProtoMessage() {}
+
+func (x *ChangeLeg) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_kv_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeLeg.ProtoReflect.Descriptor instead.
+func (*ChangeLeg) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *ChangeLeg) GetLegIndex() uint32 {
+	if x != nil {
+		return x.LegIndex
+	}
+	return 0
+}
+
+func (x *ChangeLeg) GetCounterparty() string {
+	if x != nil {
+		return x.Counterparty
+	}
+	return ""
+}
+
+func (x *ChangeLeg) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
 type ListChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2152,7 +3299,7 @@ type ListChangesRequest struct {
 
 func (x *ListChangesRequest) Reset() {
 	*x = ListChangesRequest{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[25]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +3311,7 @@ func (x *ListChangesRequest) String() string {
 func (*ListChangesRequest) ProtoMessage() {}
 
 func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[25]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +3324,7 @@ func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListChangesRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{25}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListChangesRequest) GetKey() string {
@@ -2229,7 +3376,7 @@ type ListChangesResponse struct {
 
 func (x *ListChangesResponse) Reset() {
 	*x = ListChangesResponse{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[26]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +3388,7 @@ func (x *ListChangesResponse) String() string {
 func (*ListChangesResponse) ProtoMessage() {}
 
 func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[26]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +3401,7 @@ func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListChangesResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{26}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListChangesResponse) GetChanges() []*Change {
@@ -2294,7 +3441,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[27]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +3453,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[27]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +3466,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{27}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LookupRequest) GetKey() string {
@@ -2371,14 +3518,18 @@ type LookupResponse struct {
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	Balance int64  `protobuf:"varint,4,opt,name=balance,proto3" json:"balance,omitempty"`
 	// As in HoldResponse.
-	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// As in TransferResponse.
+	FailedLegIndex uint32 `protobuf:"varint,6,opt,name=failed_leg_index,json=failedLegIndex,proto3" json:"failed_leg_index,omitempty"`
+	// For a Transfer, as in its response.
+	Refunded      bool `protobuf:"varint,7,opt,name=refunded,proto3" json:"refunded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[28]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +3541,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[28]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +3554,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{28}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LookupResponse) GetState() string {
@@ -2441,6 +3592,20 @@ func (x *LookupResponse) GetExpiresAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *LookupResponse) GetFailedLegIndex() uint32 {
+	if x != nil {
+		return x.FailedLegIndex
+	}
+	return 0
+}
+
+func (x *LookupResponse) GetRefunded() bool {
+	if x != nil {
+		return x.Refunded
+	}
+	return false
+}
+
 // At most one of cursor and with_snapshot. With neither, the stream starts now.
 type WatchRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2458,7 +3623,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[29]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +3635,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[29]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +3648,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{29}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *WatchRequest) GetPrefix() string {
@@ -2534,7 +3699,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_wqkv_v1_kv_proto_msgTypes[30]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +3711,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_kv_proto_msgTypes[30]
+	mi := &file_wqkv_v1_kv_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +3724,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{30}
+	return file_wqkv_v1_kv_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *WatchResponse) GetChanges() []*Change {
@@ -2590,20 +3755,26 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\x10wqkv/v1/kv.proto\x12\awqkv.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x1e\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"S\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"~\n" +
 	"\vGetResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"%\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1d\n" +
+	"\abalance\x18\x04 \x01(\x03H\x00R\abalance\x88\x01\x01B\n" +
+	"\n" +
+	"\b_balance\"%\n" +
 	"\x0fBatchGetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\"E\n" +
 	"\x10BatchGetResponse\x121\n" +
-	"\aresults\x18\x01 \x03(\v2\x17.wqkv.v1.BatchGetResultR\aresults\"h\n" +
+	"\aresults\x18\x01 \x03(\v2\x17.wqkv.v1.BatchGetResultR\aresults\"\x93\x01\n" +
 	"\x0eBatchGetResult\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"\xf1\x03\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x1d\n" +
+	"\abalance\x18\x05 \x01(\x03H\x00R\abalance\x88\x01\x01B\n" +
+	"\n" +
+	"\b_balance\"\xf1\x03\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x19\n" +
@@ -2665,7 +3836,7 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x18\n" +
 	"\abalance\x18\x02 \x01(\x03R\abalance\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x8c\x04\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x9c\x05\n" +
 	"\x0eResolveRequest\x12'\n" +
 	"\x03put\x18\x05 \x01(\v2\x13.wqkv.v1.PutRequestH\x00R\x03put\x120\n" +
 	"\x06delete\x18\x06 \x01(\v2\x16.wqkv.v1.DeleteRequestH\x00R\x06delete\x12'\n" +
@@ -2674,13 +3845,15 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\x04hold\x18\t \x01(\v2\x14.wqkv.v1.HoldRequestH\x00R\x04hold\x123\n" +
 	"\acapture\x18\n" +
 	" \x01(\v2\x17.wqkv.v1.CaptureRequestH\x00R\acapture\x12*\n" +
-	"\x04void\x18\v \x01(\v2\x14.wqkv.v1.VoidRequestH\x00R\x04void\x12\x14\n" +
+	"\x04void\x18\v \x01(\v2\x14.wqkv.v1.VoidRequestH\x00R\x04void\x12F\n" +
+	"\x0ecreate_account\x18\f \x01(\v2\x1d.wqkv.v1.CreateAccountRequestH\x00R\rcreateAccount\x12F\n" +
+	"\x0eupdate_account\x18\r \x01(\v2\x1d.wqkv.v1.UpdateAccountRequestH\x00R\rupdateAccount\x12\x14\n" +
 	"\x03key\x18\x01 \x01(\tB\x02\x18\x01R\x03key\x12!\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tB\x02\x18\x01R\trequestId\x12+\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\tB\x02\x18\x01R\x0eidempotencyKey\x12B\n" +
 	"\rfirst_sent_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampB\x02\x18\x01R\vfirstSentAtB\a\n" +
-	"\x05write\"\xdd\x01\n" +
+	"\x05write\"\xa3\x02\n" +
 	"\x0fResolveResponse\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x1d\n" +
 	"\aapplied\x18\x02 \x01(\bH\x00R\aapplied\x88\x01\x01\x12\x16\n" +
@@ -2688,45 +3861,60 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x18\n" +
 	"\abalance\x18\x05 \x01(\x03R\abalance\x129\n" +
 	"\n" +
-	"expires_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAtB\n" +
+	"expires_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12(\n" +
+	"\x10failed_leg_index\x18\a \x01(\rR\x0efailedLegIndex\x12\x1a\n" +
+	"\brefunded\x18\b \x01(\bR\brefundedB\n" +
 	"\n" +
-	"\b_applied\"\xd4\x02\n" +
+	"\b_applied\"A\n" +
+	"\x03Leg\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\x8b\x03\n" +
 	"\x0fTransferRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x12'\n" +
-	"\x0fidempotency_key\x18\x05 \x01(\tR\x0eidempotencyKey\x12\x1f\n" +
-	"\vmin_balance\x18\x06 \x01(\x03R\n" +
-	"minBalance\x12@\n" +
+	"\x0fidempotency_key\x18\x05 \x01(\tR\x0eidempotencyKey\x12$\n" +
+	"\vmin_balance\x18\x06 \x01(\x03H\x00R\n" +
+	"minBalance\x88\x01\x01\x12@\n" +
 	"\fhold_timeout\x18\a \x01(\v2\x19.google.protobuf.DurationB\x02\x18\x01R\vholdTimeout\x12>\n" +
 	"\rfirst_sent_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12\x1a\n" +
-	"\bmetadata\x18\t \x01(\tR\bmetadata\"\x81\x01\n" +
+	"\bmetadata\x18\t \x01(\tR\bmetadata\x12 \n" +
+	"\x04legs\x18\n" +
+	" \x03(\v2\f.wqkv.v1.LegR\x04legsB\x0e\n" +
+	"\f_min_balance\"\xc7\x01\n" +
 	"\x10TransferResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12!\n" +
 	"\ffrom_balance\x18\x02 \x01(\x03R\vfromBalance\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"\xcc\x02\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12(\n" +
+	"\x10failed_leg_index\x18\x05 \x01(\rR\x0efailedLegIndex\x12\x1a\n" +
+	"\brefunded\x18\x06 \x01(\bR\brefunded\"\x83\x03\n" +
 	"\vHoldRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x12'\n" +
-	"\x0fidempotency_key\x18\x05 \x01(\tR\x0eidempotencyKey\x12\x1f\n" +
-	"\vmin_balance\x18\x06 \x01(\x03R\n" +
-	"minBalance\x12<\n" +
+	"\x0fidempotency_key\x18\x05 \x01(\tR\x0eidempotencyKey\x12$\n" +
+	"\vmin_balance\x18\x06 \x01(\x03H\x00R\n" +
+	"minBalance\x88\x01\x01\x12<\n" +
 	"\fhold_timeout\x18\a \x01(\v2\x19.google.protobuf.DurationR\vholdTimeout\x12>\n" +
 	"\rfirst_sent_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12\x1a\n" +
-	"\bmetadata\x18\t \x01(\tR\bmetadata\"\xb8\x01\n" +
+	"\bmetadata\x18\t \x01(\tR\bmetadata\x12 \n" +
+	"\x04legs\x18\n" +
+	" \x03(\v2\f.wqkv.v1.LegR\x04legsB\x0e\n" +
+	"\f_min_balance\"\xe2\x01\n" +
 	"\fHoldResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12!\n" +
 	"\ffrom_balance\x18\x02 \x01(\x03R\vfromBalance\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x129\n" +
 	"\n" +
-	"expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"\xa6\x02\n" +
+	"expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12(\n" +
+	"\x10failed_leg_index\x18\x06 \x01(\rR\x0efailedLegIndex\"\xc7\x02\n" +
 	"\x0eCaptureRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1d\n" +
 	"\n" +
@@ -2736,33 +3924,118 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\rfirst_sent_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12$\n" +
 	"\vcapture_all\x18\x06 \x01(\bH\x01R\n" +
 	"captureAll\x88\x01\x01\x12\x1a\n" +
-	"\bmetadata\x18\a \x01(\tR\bmetadataB\t\n" +
+	"\bmetadata\x18\a \x01(\tR\bmetadata\x12\x1f\n" +
+	"\vleg_amounts\x18\b \x03(\x03R\n" +
+	"legAmountsB\t\n" +
 	"\a_amountB\x0e\n" +
-	"\f_capture_all\"C\n" +
+	"\f_capture_all\"\xaa\x01\n" +
 	"\x0fCaptureResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xc5\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12(\n" +
+	"\x10failed_leg_index\x18\x03 \x01(\rR\x0efailedLegIndex\x12!\n" +
+	"\ffrom_balance\x18\x04 \x01(\x03R\vfromBalance\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\"\xc5\x01\n" +
 	"\vVoidRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12'\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12>\n" +
 	"\rfirst_sent_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12\x1a\n" +
-	"\bmetadata\x18\x05 \x01(\tR\bmetadata\"@\n" +
+	"\bmetadata\x18\x05 \x01(\tR\bmetadata\"\xa7\x01\n" +
 	"\fVoidResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"S\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12(\n" +
+	"\x10failed_leg_index\x18\x03 \x01(\rR\x0efailedLegIndex\x12!\n" +
+	"\ffrom_balance\x18\x04 \x01(\x03R\vfromBalance\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\"\xa3\x02\n" +
+	"\fAccountRules\x12$\n" +
+	"\vmin_balance\x18\x01 \x01(\x03H\x00R\n" +
+	"minBalance\x88\x01\x01\x12$\n" +
+	"\vmax_balance\x18\x02 \x01(\x03H\x01R\n" +
+	"maxBalance\x88\x01\x01\x12*\n" +
+	"\x0edebits_blocked\x18\x03 \x01(\bH\x02R\rdebitsBlocked\x88\x01\x01\x12,\n" +
+	"\x0fcredits_blocked\x18\x04 \x01(\bH\x03R\x0ecreditsBlocked\x88\x01\x01\x12\x1b\n" +
+	"\x06closed\x18\x05 \x01(\bH\x04R\x06closed\x88\x01\x01B\x0e\n" +
+	"\f_min_balanceB\x0e\n" +
+	"\f_max_balanceB\x11\n" +
+	"\x0f_debits_blockedB\x12\n" +
+	"\x10_credits_blockedB\t\n" +
+	"\a_closed\"\x9e\x02\n" +
+	"\x14CreateAccountRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05asset\x18\x02 \x01(\tR\x05asset\x12+\n" +
+	"\x05rules\x18\x03 \x01(\v2\x15.wqkv.v1.AccountRulesR\x05rules\x12)\n" +
+	"\x10expected_version\x18\x04 \x01(\x04R\x0fexpectedVersion\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId\x12'\n" +
+	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\x12>\n" +
+	"\rfirst_sent_at\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\"\x88\x01\n" +
+	"\x15CreateAccountResponse\x12\x18\n" +
+	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12#\n" +
+	"\rrules_version\x18\x03 \x01(\x04R\frulesVersion\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"\xb3\x02\n" +
+	"\x14UpdateAccountRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
+	"\x05rules\x18\x02 \x01(\v2\x15.wqkv.v1.AccountRulesR\x05rules\x129\n" +
+	"\x16expected_rules_version\x18\x03 \x01(\x04H\x00R\x14expectedRulesVersion\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x04 \x01(\tR\trequestId\x12'\n" +
+	"\x0fidempotency_key\x18\x05 \x01(\tR\x0eidempotencyKey\x12>\n" +
+	"\rfirst_sent_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAtB\x19\n" +
+	"\x17_expected_rules_version\"n\n" +
+	"\x15UpdateAccountResponse\x12\x18\n" +
+	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12#\n" +
+	"\rrules_version\x18\x03 \x01(\x04R\frulesVersion\"%\n" +
+	"\x11GetAccountRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"n\n" +
+	"\x12GetAccountResponse\x12\x14\n" +
+	"\x05found\x18\x01 \x01(\bR\x05found\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12*\n" +
+	"\aaccount\x18\x03 \x01(\v2\x10.wqkv.v1.AccountR\aaccount\"\xa1\x02\n" +
+	"\aAccount\x12\x14\n" +
+	"\x05asset\x18\x01 \x01(\tR\x05asset\x12+\n" +
+	"\x05rules\x18\x02 \x01(\v2\x15.wqkv.v1.AccountRulesR\x05rules\x12#\n" +
+	"\rrules_version\x18\x03 \x01(\x04R\frulesVersion\x12\x18\n" +
+	"\abalance\x18\x04 \x01(\x03R\abalance\x12\x1f\n" +
+	"\vheld_amount\x18\x05 \x01(\x03R\n" +
+	"heldAmount\x12%\n" +
+	"\x0epending_debits\x18\x06 \x01(\x03R\rpendingDebits\x12'\n" +
+	"\x0fpending_credits\x18\a \x01(\x03R\x0ependingCredits\x12#\n" +
+	"\rpending_count\x18\b \x01(\rR\fpendingCount\"R\n" +
+	"\x10ListHoldsRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"T\n" +
+	"\x11ListHoldsResponse\x12'\n" +
+	"\x05holds\x18\x01 \x03(\v2\x11.wqkv.v1.OpenHoldR\x05holds\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\xa0\x02\n" +
+	"\bOpenHold\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12'\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12\x16\n" +
+	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12 \n" +
+	"\x04legs\x18\x05 \x03(\v2\f.wqkv.v1.LegR\x04legs\x129\n" +
+	"\n" +
+	"expires_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x1a\n" +
+	"\bmetadata\x18\a \x01(\tR\bmetadata\x12'\n" +
+	"\x0fdeferred_refund\x18\b \x01(\bR\x0edeferredRefund\"S\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"P\n" +
 	"\fScanResponse\x12(\n" +
 	"\aentries\x18\x01 \x03(\v2\x0e.wqkv.v1.EntryR\aentries\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"I\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"t\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xe6\x02\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1d\n" +
+	"\abalance\x18\x04 \x01(\x03H\x00R\abalance\x88\x01\x01B\n" +
+	"\n" +
+	"\b_balance\"\x8e\x03\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -2776,10 +4049,15 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"request_id\x18\t \x01(\tR\trequestId\x12\x1a\n" +
 	"\bmetadata\x18\n" +
 	" \x01(\tR\bmetadata\x12.\n" +
-	"\x04time\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x04timeB\n" +
+	"\x04time\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12&\n" +
+	"\x04legs\x18\f \x03(\v2\x12.wqkv.v1.ChangeLegR\x04legsB\n" +
 	"\n" +
 	"\b_balanceB\b\n" +
-	"\x06_value\"\xc6\x01\n" +
+	"\x06_value\"d\n" +
+	"\tChangeLeg\x12\x1b\n" +
+	"\tleg_index\x18\x01 \x01(\rR\blegIndex\x12\"\n" +
+	"\fcounterparty\x18\x02 \x01(\tR\fcounterparty\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\xc6\x01\n" +
 	"\x12ListChangesRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
@@ -2796,14 +4074,16 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12'\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12>\n" +
-	"\rfirst_sent_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\"\xad\x01\n" +
+	"\rfirst_sent_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\"\xf3\x01\n" +
 	"\x0eLookupResponse\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x18\n" +
 	"\abalance\x18\x04 \x01(\x03R\abalance\x129\n" +
 	"\n" +
-	"expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"\xb5\x01\n" +
+	"expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12(\n" +
+	"\x10failed_leg_index\x18\x06 \x01(\rR\x0efailedLegIndex\x12\x1a\n" +
+	"\brefunded\x18\a \x01(\bR\brefunded\"\xb5\x01\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12#\n" +
@@ -2814,7 +4094,7 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\achanges\x18\x01 \x03(\v2\x0f.wqkv.v1.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1f\n" +
 	"\vin_snapshot\x18\x03 \x01(\bR\n" +
-	"inSnapshot2\xb1\x06\n" +
+	"inSnapshot2\xdc\b\n" +
 	"\x02KV\x120\n" +
 	"\x03Get\x12\x13.wqkv.v1.GetRequest\x1a\x14.wqkv.v1.GetResponse\x12?\n" +
 	"\bBatchGet\x12\x18.wqkv.v1.BatchGetRequest\x1a\x19.wqkv.v1.BatchGetResponse\x120\n" +
@@ -2825,7 +4105,12 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\bTransfer\x12\x18.wqkv.v1.TransferRequest\x1a\x19.wqkv.v1.TransferResponse\x123\n" +
 	"\x04Hold\x12\x14.wqkv.v1.HoldRequest\x1a\x15.wqkv.v1.HoldResponse\x12<\n" +
 	"\aCapture\x12\x17.wqkv.v1.CaptureRequest\x1a\x18.wqkv.v1.CaptureResponse\x123\n" +
-	"\x04Void\x12\x14.wqkv.v1.VoidRequest\x1a\x15.wqkv.v1.VoidResponse\x123\n" +
+	"\x04Void\x12\x14.wqkv.v1.VoidRequest\x1a\x15.wqkv.v1.VoidResponse\x12N\n" +
+	"\rCreateAccount\x12\x1d.wqkv.v1.CreateAccountRequest\x1a\x1e.wqkv.v1.CreateAccountResponse\x12N\n" +
+	"\rUpdateAccount\x12\x1d.wqkv.v1.UpdateAccountRequest\x1a\x1e.wqkv.v1.UpdateAccountResponse\x12E\n" +
+	"\n" +
+	"GetAccount\x12\x1a.wqkv.v1.GetAccountRequest\x1a\x1b.wqkv.v1.GetAccountResponse\x12B\n" +
+	"\tListHolds\x12\x19.wqkv.v1.ListHoldsRequest\x1a\x1a.wqkv.v1.ListHoldsResponse\x123\n" +
 	"\x04Scan\x12\x14.wqkv.v1.ScanRequest\x1a\x15.wqkv.v1.ScanResponse\x12H\n" +
 	"\vListChanges\x12\x1b.wqkv.v1.ListChangesRequest\x1a\x1c.wqkv.v1.ListChangesResponse\x129\n" +
 	"\x06Lookup\x12\x16.wqkv.v1.LookupRequest\x1a\x17.wqkv.v1.LookupResponse\x128\n" +
@@ -2843,7 +4128,7 @@ func file_wqkv_v1_kv_proto_rawDescGZIP() []byte {
 	return file_wqkv_v1_kv_proto_rawDescData
 }
 
-var file_wqkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_wqkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_wqkv_v1_kv_proto_goTypes = []any{
 	(*GetRequest)(nil),            // 0: wqkv.v1.GetRequest
 	(*GetResponse)(nil),           // 1: wqkv.v1.GetResponse
@@ -2858,90 +4143,125 @@ var file_wqkv_v1_kv_proto_goTypes = []any{
 	(*AddResponse)(nil),           // 10: wqkv.v1.AddResponse
 	(*ResolveRequest)(nil),        // 11: wqkv.v1.ResolveRequest
 	(*ResolveResponse)(nil),       // 12: wqkv.v1.ResolveResponse
-	(*TransferRequest)(nil),       // 13: wqkv.v1.TransferRequest
-	(*TransferResponse)(nil),      // 14: wqkv.v1.TransferResponse
-	(*HoldRequest)(nil),           // 15: wqkv.v1.HoldRequest
-	(*HoldResponse)(nil),          // 16: wqkv.v1.HoldResponse
-	(*CaptureRequest)(nil),        // 17: wqkv.v1.CaptureRequest
-	(*CaptureResponse)(nil),       // 18: wqkv.v1.CaptureResponse
-	(*VoidRequest)(nil),           // 19: wqkv.v1.VoidRequest
-	(*VoidResponse)(nil),          // 20: wqkv.v1.VoidResponse
-	(*ScanRequest)(nil),           // 21: wqkv.v1.ScanRequest
-	(*ScanResponse)(nil),          // 22: wqkv.v1.ScanResponse
-	(*Entry)(nil),                 // 23: wqkv.v1.Entry
-	(*Change)(nil),                // 24: wqkv.v1.Change
-	(*ListChangesRequest)(nil),    // 25: wqkv.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),   // 26: wqkv.v1.ListChangesResponse
-	(*LookupRequest)(nil),         // 27: wqkv.v1.LookupRequest
-	(*LookupResponse)(nil),        // 28: wqkv.v1.LookupResponse
-	(*WatchRequest)(nil),          // 29: wqkv.v1.WatchRequest
-	(*WatchResponse)(nil),         // 30: wqkv.v1.WatchResponse
-	(*timestamppb.Timestamp)(nil), // 31: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 32: google.protobuf.Duration
+	(*Leg)(nil),                   // 13: wqkv.v1.Leg
+	(*TransferRequest)(nil),       // 14: wqkv.v1.TransferRequest
+	(*TransferResponse)(nil),      // 15: wqkv.v1.TransferResponse
+	(*HoldRequest)(nil),           // 16: wqkv.v1.HoldRequest
+	(*HoldResponse)(nil),          // 17: wqkv.v1.HoldResponse
+	(*CaptureRequest)(nil),        // 18: wqkv.v1.CaptureRequest
+	(*CaptureResponse)(nil),       // 19: wqkv.v1.CaptureResponse
+	(*VoidRequest)(nil),           // 20: wqkv.v1.VoidRequest
+	(*VoidResponse)(nil),          // 21: wqkv.v1.VoidResponse
+	(*AccountRules)(nil),          // 22: wqkv.v1.AccountRules
+	(*CreateAccountRequest)(nil),  // 23: wqkv.v1.CreateAccountRequest
+	(*CreateAccountResponse)(nil), // 24: wqkv.v1.CreateAccountResponse
+	(*UpdateAccountRequest)(nil),  // 25: wqkv.v1.UpdateAccountRequest
+	(*UpdateAccountResponse)(nil), // 26: wqkv.v1.UpdateAccountResponse
+	(*GetAccountRequest)(nil),     // 27: wqkv.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),    // 28: wqkv.v1.GetAccountResponse
+	(*Account)(nil),               // 29: wqkv.v1.Account
+	(*ListHoldsRequest)(nil),      // 30: wqkv.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),     // 31: wqkv.v1.ListHoldsResponse
+	(*OpenHold)(nil),              // 32: wqkv.v1.OpenHold
+	(*ScanRequest)(nil),           // 33: wqkv.v1.ScanRequest
+	(*ScanResponse)(nil),          // 34: wqkv.v1.ScanResponse
+	(*Entry)(nil),                 // 35: wqkv.v1.Entry
+	(*Change)(nil),                // 36: wqkv.v1.Change
+	(*ChangeLeg)(nil),             // 37: wqkv.v1.ChangeLeg
+	(*ListChangesRequest)(nil),    // 38: wqkv.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),   // 39: wqkv.v1.ListChangesResponse
+	(*LookupRequest)(nil),         // 40: wqkv.v1.LookupRequest
+	(*LookupResponse)(nil),        // 41: wqkv.v1.LookupResponse
+	(*WatchRequest)(nil),          // 42: wqkv.v1.WatchRequest
+	(*WatchResponse)(nil),         // 43: wqkv.v1.WatchResponse
+	(*timestamppb.Timestamp)(nil), // 44: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 45: google.protobuf.Duration
 }
 var file_wqkv_v1_kv_proto_depIdxs = []int32{
 	4,  // 0: wqkv.v1.BatchGetResponse.results:type_name -> wqkv.v1.BatchGetResult
-	31, // 1: wqkv.v1.PutRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	31, // 2: wqkv.v1.DeleteRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	31, // 3: wqkv.v1.AddRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	44, // 1: wqkv.v1.PutRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	44, // 2: wqkv.v1.DeleteRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	44, // 3: wqkv.v1.AddRequest.first_sent_at:type_name -> google.protobuf.Timestamp
 	5,  // 4: wqkv.v1.ResolveRequest.put:type_name -> wqkv.v1.PutRequest
 	7,  // 5: wqkv.v1.ResolveRequest.delete:type_name -> wqkv.v1.DeleteRequest
 	9,  // 6: wqkv.v1.ResolveRequest.add:type_name -> wqkv.v1.AddRequest
-	13, // 7: wqkv.v1.ResolveRequest.transfer:type_name -> wqkv.v1.TransferRequest
-	15, // 8: wqkv.v1.ResolveRequest.hold:type_name -> wqkv.v1.HoldRequest
-	17, // 9: wqkv.v1.ResolveRequest.capture:type_name -> wqkv.v1.CaptureRequest
-	19, // 10: wqkv.v1.ResolveRequest.void:type_name -> wqkv.v1.VoidRequest
-	31, // 11: wqkv.v1.ResolveRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	31, // 12: wqkv.v1.ResolveResponse.expires_at:type_name -> google.protobuf.Timestamp
-	32, // 13: wqkv.v1.TransferRequest.hold_timeout:type_name -> google.protobuf.Duration
-	31, // 14: wqkv.v1.TransferRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	32, // 15: wqkv.v1.HoldRequest.hold_timeout:type_name -> google.protobuf.Duration
-	31, // 16: wqkv.v1.HoldRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	31, // 17: wqkv.v1.HoldResponse.expires_at:type_name -> google.protobuf.Timestamp
-	31, // 18: wqkv.v1.CaptureRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	31, // 19: wqkv.v1.VoidRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	23, // 20: wqkv.v1.ScanResponse.entries:type_name -> wqkv.v1.Entry
-	31, // 21: wqkv.v1.Change.time:type_name -> google.protobuf.Timestamp
-	31, // 22: wqkv.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
-	31, // 23: wqkv.v1.ListChangesRequest.end_time:type_name -> google.protobuf.Timestamp
-	24, // 24: wqkv.v1.ListChangesResponse.changes:type_name -> wqkv.v1.Change
-	31, // 25: wqkv.v1.ListChangesResponse.retained_since:type_name -> google.protobuf.Timestamp
-	31, // 26: wqkv.v1.LookupRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	31, // 27: wqkv.v1.LookupResponse.expires_at:type_name -> google.protobuf.Timestamp
-	24, // 28: wqkv.v1.WatchResponse.changes:type_name -> wqkv.v1.Change
-	0,  // 29: wqkv.v1.KV.Get:input_type -> wqkv.v1.GetRequest
-	2,  // 30: wqkv.v1.KV.BatchGet:input_type -> wqkv.v1.BatchGetRequest
-	5,  // 31: wqkv.v1.KV.Put:input_type -> wqkv.v1.PutRequest
-	7,  // 32: wqkv.v1.KV.Delete:input_type -> wqkv.v1.DeleteRequest
-	9,  // 33: wqkv.v1.KV.Add:input_type -> wqkv.v1.AddRequest
-	11, // 34: wqkv.v1.KV.Resolve:input_type -> wqkv.v1.ResolveRequest
-	13, // 35: wqkv.v1.KV.Transfer:input_type -> wqkv.v1.TransferRequest
-	15, // 36: wqkv.v1.KV.Hold:input_type -> wqkv.v1.HoldRequest
-	17, // 37: wqkv.v1.KV.Capture:input_type -> wqkv.v1.CaptureRequest
-	19, // 38: wqkv.v1.KV.Void:input_type -> wqkv.v1.VoidRequest
-	21, // 39: wqkv.v1.KV.Scan:input_type -> wqkv.v1.ScanRequest
-	25, // 40: wqkv.v1.KV.ListChanges:input_type -> wqkv.v1.ListChangesRequest
-	27, // 41: wqkv.v1.KV.Lookup:input_type -> wqkv.v1.LookupRequest
-	29, // 42: wqkv.v1.KV.Watch:input_type -> wqkv.v1.WatchRequest
-	1,  // 43: wqkv.v1.KV.Get:output_type -> wqkv.v1.GetResponse
-	3,  // 44: wqkv.v1.KV.BatchGet:output_type -> wqkv.v1.BatchGetResponse
-	6,  // 45: wqkv.v1.KV.Put:output_type -> wqkv.v1.PutResponse
-	8,  // 46: wqkv.v1.KV.Delete:output_type -> wqkv.v1.DeleteResponse
-	10, // 47: wqkv.v1.KV.Add:output_type -> wqkv.v1.AddResponse
-	12, // 48: wqkv.v1.KV.Resolve:output_type -> wqkv.v1.ResolveResponse
-	14, // 49: wqkv.v1.KV.Transfer:output_type -> wqkv.v1.TransferResponse
-	16, // 50: wqkv.v1.KV.Hold:output_type -> wqkv.v1.HoldResponse
-	18, // 51: wqkv.v1.KV.Capture:output_type -> wqkv.v1.CaptureResponse
-	20, // 52: wqkv.v1.KV.Void:output_type -> wqkv.v1.VoidResponse
-	22, // 53: wqkv.v1.KV.Scan:output_type -> wqkv.v1.ScanResponse
-	26, // 54: wqkv.v1.KV.ListChanges:output_type -> wqkv.v1.ListChangesResponse
-	28, // 55: wqkv.v1.KV.Lookup:output_type -> wqkv.v1.LookupResponse
-	30, // 56: wqkv.v1.KV.Watch:output_type -> wqkv.v1.WatchResponse
-	43, // [43:57] is the sub-list for method output_type
-	29, // [29:43] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	14, // 7: wqkv.v1.ResolveRequest.transfer:type_name -> wqkv.v1.TransferRequest
+	16, // 8: wqkv.v1.ResolveRequest.hold:type_name -> wqkv.v1.HoldRequest
+	18, // 9: wqkv.v1.ResolveRequest.capture:type_name -> wqkv.v1.CaptureRequest
+	20, // 10: wqkv.v1.ResolveRequest.void:type_name -> wqkv.v1.VoidRequest
+	23, // 11: wqkv.v1.ResolveRequest.create_account:type_name -> wqkv.v1.CreateAccountRequest
+	25, // 12: wqkv.v1.ResolveRequest.update_account:type_name -> wqkv.v1.UpdateAccountRequest
+	44, // 13: wqkv.v1.ResolveRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	44, // 14: wqkv.v1.ResolveResponse.expires_at:type_name -> google.protobuf.Timestamp
+	45, // 15: wqkv.v1.TransferRequest.hold_timeout:type_name -> google.protobuf.Duration
+	44, // 16: wqkv.v1.TransferRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	13, // 17: wqkv.v1.TransferRequest.legs:type_name -> wqkv.v1.Leg
+	45, // 18: wqkv.v1.HoldRequest.hold_timeout:type_name -> google.protobuf.Duration
+	44, // 19: wqkv.v1.HoldRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	13, // 20: wqkv.v1.HoldRequest.legs:type_name -> wqkv.v1.Leg
+	44, // 21: wqkv.v1.HoldResponse.expires_at:type_name -> google.protobuf.Timestamp
+	44, // 22: wqkv.v1.CaptureRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	44, // 23: wqkv.v1.VoidRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	22, // 24: wqkv.v1.CreateAccountRequest.rules:type_name -> wqkv.v1.AccountRules
+	44, // 25: wqkv.v1.CreateAccountRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	22, // 26: wqkv.v1.UpdateAccountRequest.rules:type_name -> wqkv.v1.AccountRules
+	44, // 27: wqkv.v1.UpdateAccountRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	29, // 28: wqkv.v1.GetAccountResponse.account:type_name -> wqkv.v1.Account
+	22, // 29: wqkv.v1.Account.rules:type_name -> wqkv.v1.AccountRules
+	32, // 30: wqkv.v1.ListHoldsResponse.holds:type_name -> wqkv.v1.OpenHold
+	13, // 31: wqkv.v1.OpenHold.legs:type_name -> wqkv.v1.Leg
+	44, // 32: wqkv.v1.OpenHold.expires_at:type_name -> google.protobuf.Timestamp
+	35, // 33: wqkv.v1.ScanResponse.entries:type_name -> wqkv.v1.Entry
+	44, // 34: wqkv.v1.Change.time:type_name -> google.protobuf.Timestamp
+	37, // 35: wqkv.v1.Change.legs:type_name -> wqkv.v1.ChangeLeg
+	44, // 36: wqkv.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
+	44, // 37: wqkv.v1.ListChangesRequest.end_time:type_name -> google.protobuf.Timestamp
+	36, // 38: wqkv.v1.ListChangesResponse.changes:type_name -> wqkv.v1.Change
+	44, // 39: wqkv.v1.ListChangesResponse.retained_since:type_name -> google.protobuf.Timestamp
+	44, // 40: wqkv.v1.LookupRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	44, // 41: wqkv.v1.LookupResponse.expires_at:type_name -> google.protobuf.Timestamp
+	36, // 42: wqkv.v1.WatchResponse.changes:type_name -> wqkv.v1.Change
+	0,  // 43: wqkv.v1.KV.Get:input_type -> wqkv.v1.GetRequest
+	2,  // 44: wqkv.v1.KV.BatchGet:input_type -> wqkv.v1.BatchGetRequest
+	5,  // 45: wqkv.v1.KV.Put:input_type -> wqkv.v1.PutRequest
+	7,  // 46: wqkv.v1.KV.Delete:input_type -> wqkv.v1.DeleteRequest
+	9,  // 47: wqkv.v1.KV.Add:input_type -> wqkv.v1.AddRequest
+	11, // 48: wqkv.v1.KV.Resolve:input_type -> wqkv.v1.ResolveRequest
+	14, // 49: wqkv.v1.KV.Transfer:input_type -> wqkv.v1.TransferRequest
+	16, // 50: wqkv.v1.KV.Hold:input_type -> wqkv.v1.HoldRequest
+	18, // 51: wqkv.v1.KV.Capture:input_type -> wqkv.v1.CaptureRequest
+	20, // 52: wqkv.v1.KV.Void:input_type -> wqkv.v1.VoidRequest
+	23, // 53: wqkv.v1.KV.CreateAccount:input_type -> wqkv.v1.CreateAccountRequest
+	25, // 54: wqkv.v1.KV.UpdateAccount:input_type -> wqkv.v1.UpdateAccountRequest
+	27, // 55: wqkv.v1.KV.GetAccount:input_type -> wqkv.v1.GetAccountRequest
+	30, // 56: wqkv.v1.KV.ListHolds:input_type -> wqkv.v1.ListHoldsRequest
+	33, // 57: wqkv.v1.KV.Scan:input_type -> wqkv.v1.ScanRequest
+	38, // 58: wqkv.v1.KV.ListChanges:input_type -> wqkv.v1.ListChangesRequest
+	40, // 59: wqkv.v1.KV.Lookup:input_type -> wqkv.v1.LookupRequest
+	42, // 60: wqkv.v1.KV.Watch:input_type -> wqkv.v1.WatchRequest
+	1,  // 61: wqkv.v1.KV.Get:output_type -> wqkv.v1.GetResponse
+	3,  // 62: wqkv.v1.KV.BatchGet:output_type -> wqkv.v1.BatchGetResponse
+	6,  // 63: wqkv.v1.KV.Put:output_type -> wqkv.v1.PutResponse
+	8,  // 64: wqkv.v1.KV.Delete:output_type -> wqkv.v1.DeleteResponse
+	10, // 65: wqkv.v1.KV.Add:output_type -> wqkv.v1.AddResponse
+	12, // 66: wqkv.v1.KV.Resolve:output_type -> wqkv.v1.ResolveResponse
+	15, // 67: wqkv.v1.KV.Transfer:output_type -> wqkv.v1.TransferResponse
+	17, // 68: wqkv.v1.KV.Hold:output_type -> wqkv.v1.HoldResponse
+	19, // 69: wqkv.v1.KV.Capture:output_type -> wqkv.v1.CaptureResponse
+	21, // 70: wqkv.v1.KV.Void:output_type -> wqkv.v1.VoidResponse
+	24, // 71: wqkv.v1.KV.CreateAccount:output_type -> wqkv.v1.CreateAccountResponse
+	26, // 72: wqkv.v1.KV.UpdateAccount:output_type -> wqkv.v1.UpdateAccountResponse
+	28, // 73: wqkv.v1.KV.GetAccount:output_type -> wqkv.v1.GetAccountResponse
+	31, // 74: wqkv.v1.KV.ListHolds:output_type -> wqkv.v1.ListHoldsResponse
+	34, // 75: wqkv.v1.KV.Scan:output_type -> wqkv.v1.ScanResponse
+	39, // 76: wqkv.v1.KV.ListChanges:output_type -> wqkv.v1.ListChangesResponse
+	41, // 77: wqkv.v1.KV.Lookup:output_type -> wqkv.v1.LookupResponse
+	43, // 78: wqkv.v1.KV.Watch:output_type -> wqkv.v1.WatchResponse
+	61, // [61:79] is the sub-list for method output_type
+	43, // [43:61] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_kv_proto_init() }
@@ -2949,6 +4269,8 @@ func file_wqkv_v1_kv_proto_init() {
 	if File_wqkv_v1_kv_proto != nil {
 		return
 	}
+	file_wqkv_v1_kv_proto_msgTypes[1].OneofWrappers = []any{}
+	file_wqkv_v1_kv_proto_msgTypes[4].OneofWrappers = []any{}
 	file_wqkv_v1_kv_proto_msgTypes[5].OneofWrappers = []any{}
 	file_wqkv_v1_kv_proto_msgTypes[7].OneofWrappers = []any{}
 	file_wqkv_v1_kv_proto_msgTypes[9].OneofWrappers = []any{}
@@ -2960,17 +4282,24 @@ func file_wqkv_v1_kv_proto_init() {
 		(*ResolveRequest_Hold)(nil),
 		(*ResolveRequest_Capture)(nil),
 		(*ResolveRequest_Void)(nil),
+		(*ResolveRequest_CreateAccount)(nil),
+		(*ResolveRequest_UpdateAccount)(nil),
 	}
 	file_wqkv_v1_kv_proto_msgTypes[12].OneofWrappers = []any{}
-	file_wqkv_v1_kv_proto_msgTypes[17].OneofWrappers = []any{}
-	file_wqkv_v1_kv_proto_msgTypes[24].OneofWrappers = []any{}
+	file_wqkv_v1_kv_proto_msgTypes[14].OneofWrappers = []any{}
+	file_wqkv_v1_kv_proto_msgTypes[16].OneofWrappers = []any{}
+	file_wqkv_v1_kv_proto_msgTypes[18].OneofWrappers = []any{}
+	file_wqkv_v1_kv_proto_msgTypes[22].OneofWrappers = []any{}
+	file_wqkv_v1_kv_proto_msgTypes[25].OneofWrappers = []any{}
+	file_wqkv_v1_kv_proto_msgTypes[35].OneofWrappers = []any{}
+	file_wqkv_v1_kv_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wqkv_v1_kv_proto_rawDesc), len(file_wqkv_v1_kv_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -137,8 +137,10 @@ type Load struct {
 	Writes        *RequestLoad `protobuf:"bytes,3,opt,name=writes,proto3" json:"writes,omitempty"`
 	// Refusals and unknown outcomes. A rejected condition is no failure.
 	FailuresPerSecond float64 `protobuf:"fixed64,4,opt,name=failures_per_second,json=failuresPerSecond,proto3" json:"failures_per_second,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The failures that are writes with resource_exhausted from a replica. They are not in writes.
+	RefusedWritesPerSecond float64 `protobuf:"fixed64,5,opt,name=refused_writes_per_second,json=refusedWritesPerSecond,proto3" json:"refused_writes_per_second,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
@@ -199,6 +201,91 @@ func (x *Load) GetFailuresPerSecond() float64 {
 	return 0
 }
 
+func (x *Load) GetRefusedWritesPerSecond() float64 {
+	if x != nil {
+		return x.RefusedWritesPerSecond
+	}
+	return 0
+}
+
+// RequestRate estimates the attempts on one key, or on one shard if key is empty. A transfer's credit is a write to its destination.
+type RequestRate struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Key             string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Shard           uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	ReadsPerSecond  float64                `protobuf:"fixed64,3,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
+	WritesPerSecond float64                `protobuf:"fixed64,4,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
+	// Refusals and unknown outcomes, of reads and writes.
+	RefusalsPerSecond float64 `protobuf:"fixed64,5,opt,name=refusals_per_second,json=refusalsPerSecond,proto3" json:"refusals_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *RequestRate) Reset() {
+	*x = RequestRate{}
+	mi := &file_wqkv_v1_monitoring_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestRate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestRate) ProtoMessage() {}
+
+func (x *RequestRate) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_monitoring_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestRate.ProtoReflect.Descriptor instead.
+func (*RequestRate) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_monitoring_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RequestRate) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *RequestRate) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *RequestRate) GetReadsPerSecond() float64 {
+	if x != nil {
+		return x.ReadsPerSecond
+	}
+	return 0
+}
+
+func (x *RequestRate) GetWritesPerSecond() float64 {
+	if x != nil {
+		return x.WritesPerSecond
+	}
+	return 0
+}
+
+func (x *RequestRate) GetRefusalsPerSecond() float64 {
+	if x != nil {
+		return x.RefusalsPerSecond
+	}
+	return 0
+}
+
 type RequestLoad struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	PerSecond float64                `protobuf:"fixed64,1,opt,name=per_second,json=perSecond,proto3" json:"per_second,omitempty"`
@@ -212,7 +299,7 @@ type RequestLoad struct {
 
 func (x *RequestLoad) Reset() {
 	*x = RequestLoad{}
-	mi := &file_wqkv_v1_monitoring_proto_msgTypes[2]
+	mi := &file_wqkv_v1_monitoring_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +311,7 @@ func (x *RequestLoad) String() string {
 func (*RequestLoad) ProtoMessage() {}
 
 func (x *RequestLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_monitoring_proto_msgTypes[2]
+	mi := &file_wqkv_v1_monitoring_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +324,7 @@ func (x *RequestLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestLoad.ProtoReflect.Descriptor instead.
 func (*RequestLoad) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_monitoring_proto_rawDescGZIP(), []int{2}
+	return file_wqkv_v1_monitoring_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RequestLoad) GetPerSecond() float64 {
@@ -273,7 +360,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_wqkv_v1_monitoring_proto_msgTypes[3]
+	mi := &file_wqkv_v1_monitoring_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +372,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_monitoring_proto_msgTypes[3]
+	mi := &file_wqkv_v1_monitoring_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +385,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_monitoring_proto_rawDescGZIP(), []int{3}
+	return file_wqkv_v1_monitoring_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LatencyBucket) GetMinMs() float64 {
@@ -336,12 +423,19 @@ const file_wqkv_v1_monitoring_proto_rawDesc = "" +
 	"lastUnixMs\x12\x14\n" +
 	"\x05count\x18\x06 \x01(\rR\x05count\x12\x16\n" +
 	"\x06shards\x18\a \x03(\rR\x06shards\x12\x1c\n" +
-	"\treporters\x18\b \x03(\tR\treporters\"\xb7\x01\n" +
+	"\treporters\x18\b \x03(\tR\treporters\"\xf2\x01\n" +
 	"\x04Load\x12%\n" +
 	"\x0ewindow_seconds\x18\x01 \x01(\x01R\rwindowSeconds\x12*\n" +
 	"\x05reads\x18\x02 \x01(\v2\x14.wqkv.v1.RequestLoadR\x05reads\x12,\n" +
 	"\x06writes\x18\x03 \x01(\v2\x14.wqkv.v1.RequestLoadR\x06writes\x12.\n" +
-	"\x13failures_per_second\x18\x04 \x01(\x01R\x11failuresPerSecond\"w\n" +
+	"\x13failures_per_second\x18\x04 \x01(\x01R\x11failuresPerSecond\x129\n" +
+	"\x19refused_writes_per_second\x18\x05 \x01(\x01R\x16refusedWritesPerSecond\"\xbb\x01\n" +
+	"\vRequestRate\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12(\n" +
+	"\x10reads_per_second\x18\x03 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
+	"\x11writes_per_second\x18\x04 \x01(\x01R\x0fwritesPerSecond\x12.\n" +
+	"\x13refusals_per_second\x18\x05 \x01(\x01R\x11refusalsPerSecond\"w\n" +
 	"\vRequestLoad\x12\x1d\n" +
 	"\n" +
 	"per_second\x18\x01 \x01(\x01R\tperSecond\x12\x17\n" +
@@ -365,17 +459,18 @@ func file_wqkv_v1_monitoring_proto_rawDescGZIP() []byte {
 	return file_wqkv_v1_monitoring_proto_rawDescData
 }
 
-var file_wqkv_v1_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_wqkv_v1_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_wqkv_v1_monitoring_proto_goTypes = []any{
 	(*Event)(nil),         // 0: wqkv.v1.Event
 	(*Load)(nil),          // 1: wqkv.v1.Load
-	(*RequestLoad)(nil),   // 2: wqkv.v1.RequestLoad
-	(*LatencyBucket)(nil), // 3: wqkv.v1.LatencyBucket
+	(*RequestRate)(nil),   // 2: wqkv.v1.RequestRate
+	(*RequestLoad)(nil),   // 3: wqkv.v1.RequestLoad
+	(*LatencyBucket)(nil), // 4: wqkv.v1.LatencyBucket
 }
 var file_wqkv_v1_monitoring_proto_depIdxs = []int32{
-	2, // 0: wqkv.v1.Load.reads:type_name -> wqkv.v1.RequestLoad
-	2, // 1: wqkv.v1.Load.writes:type_name -> wqkv.v1.RequestLoad
-	3, // 2: wqkv.v1.RequestLoad.buckets:type_name -> wqkv.v1.LatencyBucket
+	3, // 0: wqkv.v1.Load.reads:type_name -> wqkv.v1.RequestLoad
+	3, // 1: wqkv.v1.Load.writes:type_name -> wqkv.v1.RequestLoad
+	4, // 2: wqkv.v1.RequestLoad.buckets:type_name -> wqkv.v1.LatencyBucket
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -394,7 +489,7 @@ func file_wqkv_v1_monitoring_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wqkv_v1_monitoring_proto_rawDesc), len(file_wqkv_v1_monitoring_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

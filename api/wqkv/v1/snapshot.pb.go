@@ -286,9 +286,11 @@ type ShardPart struct {
 	// internal/core/historyfile/catalogs.go. The values of all parts form one encoding.
 	ArchiveCatalog []byte `protobuf:"bytes,41,opt,name=archive_catalog,json=archiveCatalog,proto3" json:"archive_catalog,omitempty"`
 	// In the first part, unless the shard's history is off.
-	History       *ShardHistory `protobuf:"bytes,42,opt,name=history,proto3" json:"history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	History *ShardHistory `protobuf:"bytes,42,opt,name=history,proto3" json:"history,omitempty"`
+	// Set if the shard has ever had an account, or a part in a payment with several legs. No link shows whether two copies agree on those.
+	HasLedgerState bool `protobuf:"varint,43,opt,name=has_ledger_state,json=hasLedgerState,proto3" json:"has_ledger_state,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardPart) Reset() {
@@ -468,6 +470,13 @@ func (x *ShardPart) GetHistory() *ShardHistory {
 	return nil
 }
 
+func (x *ShardPart) GetHasLedgerState() bool {
+	if x != nil {
+		return x.HasLedgerState
+	}
+	return false
+}
+
 type ShardHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The position of the shard's last change, and the sum of the checksums of all its changes. The feed continues after it.
@@ -618,7 +627,7 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\x11reads_suspensions\x18\b \x01(\bR\x10readsSuspensions\x12#\n" +
 	"\rreads_secrets\x18\t \x01(\bR\freadsSecrets\x12%\n" +
 	"\x0eformat_version\x18\n" +
-	" \x01(\rR\rformatVersion\"\xf4\x06\n" +
+	" \x01(\rR\rformatVersion\"\x9e\a\n" +
 	"\tShardPart\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.wqkv.v1.EntryR\aentries\x12\x1f\n" +
@@ -647,7 +656,8 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\x12has_all_tombstones\x18\x1f \x01(\bR\x10hasAllTombstones\x12+\n" +
 	"\x11identity_horizons\x18( \x01(\fR\x10identityHorizons\x12'\n" +
 	"\x0farchive_catalog\x18) \x01(\fR\x0earchiveCatalog\x12/\n" +
-	"\ahistory\x18* \x01(\v2\x15.wqkv.v1.ShardHistoryR\ahistory\"\x8b\x01\n" +
+	"\ahistory\x18* \x01(\v2\x15.wqkv.v1.ShardHistoryR\ahistory\x12(\n" +
+	"\x10has_ledger_state\x18+ \x01(\bR\x0ehasLedgerState\"\x8b\x01\n" +
 	"\fShardHistory\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\x12!\n" +

@@ -92,6 +92,10 @@ type StreamOperation struct {
 	//	*StreamOperation_Void
 	//	*StreamOperation_Hold
 	//	*StreamOperation_Lookup
+	//	*StreamOperation_CreateAccount
+	//	*StreamOperation_UpdateAccount
+	//	*StreamOperation_GetAccount
+	//	*StreamOperation_ListHolds
 	Request       isStreamOperation_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -231,6 +235,42 @@ func (x *StreamOperation) GetLookup() *LookupRequest {
 	return nil
 }
 
+func (x *StreamOperation) GetCreateAccount() *CreateAccountRequest {
+	if x != nil {
+		if x, ok := x.Request.(*StreamOperation_CreateAccount); ok {
+			return x.CreateAccount
+		}
+	}
+	return nil
+}
+
+func (x *StreamOperation) GetUpdateAccount() *UpdateAccountRequest {
+	if x != nil {
+		if x, ok := x.Request.(*StreamOperation_UpdateAccount); ok {
+			return x.UpdateAccount
+		}
+	}
+	return nil
+}
+
+func (x *StreamOperation) GetGetAccount() *GetAccountRequest {
+	if x != nil {
+		if x, ok := x.Request.(*StreamOperation_GetAccount); ok {
+			return x.GetAccount
+		}
+	}
+	return nil
+}
+
+func (x *StreamOperation) GetListHolds() *ListHoldsRequest {
+	if x != nil {
+		if x, ok := x.Request.(*StreamOperation_ListHolds); ok {
+			return x.ListHolds
+		}
+	}
+	return nil
+}
+
 type isStreamOperation_Request interface {
 	isStreamOperation_Request()
 }
@@ -275,6 +315,22 @@ type StreamOperation_Lookup struct {
 	Lookup *LookupRequest `protobuf:"bytes,12,opt,name=lookup,proto3,oneof"`
 }
 
+type StreamOperation_CreateAccount struct {
+	CreateAccount *CreateAccountRequest `protobuf:"bytes,13,opt,name=create_account,json=createAccount,proto3,oneof"`
+}
+
+type StreamOperation_UpdateAccount struct {
+	UpdateAccount *UpdateAccountRequest `protobuf:"bytes,14,opt,name=update_account,json=updateAccount,proto3,oneof"`
+}
+
+type StreamOperation_GetAccount struct {
+	GetAccount *GetAccountRequest `protobuf:"bytes,15,opt,name=get_account,json=getAccount,proto3,oneof"`
+}
+
+type StreamOperation_ListHolds struct {
+	ListHolds *ListHoldsRequest `protobuf:"bytes,16,opt,name=list_holds,json=listHolds,proto3,oneof"`
+}
+
 func (*StreamOperation_Get) isStreamOperation_Request() {}
 
 func (*StreamOperation_Put) isStreamOperation_Request() {}
@@ -294,6 +350,14 @@ func (*StreamOperation_Void) isStreamOperation_Request() {}
 func (*StreamOperation_Hold) isStreamOperation_Request() {}
 
 func (*StreamOperation_Lookup) isStreamOperation_Request() {}
+
+func (*StreamOperation_CreateAccount) isStreamOperation_Request() {}
+
+func (*StreamOperation_UpdateAccount) isStreamOperation_Request() {}
+
+func (*StreamOperation_GetAccount) isStreamOperation_Request() {}
+
+func (*StreamOperation_ListHolds) isStreamOperation_Request() {}
 
 type StreamResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -367,6 +431,10 @@ type StreamResult struct {
 	//	*StreamResult_Void
 	//	*StreamResult_Hold
 	//	*StreamResult_Lookup
+	//	*StreamResult_CreateAccount
+	//	*StreamResult_UpdateAccount
+	//	*StreamResult_GetAccount
+	//	*StreamResult_ListHolds
 	Outcome       isStreamResult_Outcome `protobuf_oneof:"outcome"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -515,6 +583,42 @@ func (x *StreamResult) GetLookup() *LookupResponse {
 	return nil
 }
 
+func (x *StreamResult) GetCreateAccount() *CreateAccountResponse {
+	if x != nil {
+		if x, ok := x.Outcome.(*StreamResult_CreateAccount); ok {
+			return x.CreateAccount
+		}
+	}
+	return nil
+}
+
+func (x *StreamResult) GetUpdateAccount() *UpdateAccountResponse {
+	if x != nil {
+		if x, ok := x.Outcome.(*StreamResult_UpdateAccount); ok {
+			return x.UpdateAccount
+		}
+	}
+	return nil
+}
+
+func (x *StreamResult) GetGetAccount() *GetAccountResponse {
+	if x != nil {
+		if x, ok := x.Outcome.(*StreamResult_GetAccount); ok {
+			return x.GetAccount
+		}
+	}
+	return nil
+}
+
+func (x *StreamResult) GetListHolds() *ListHoldsResponse {
+	if x != nil {
+		if x, ok := x.Outcome.(*StreamResult_ListHolds); ok {
+			return x.ListHolds
+		}
+	}
+	return nil
+}
+
 type isStreamResult_Outcome interface {
 	isStreamResult_Outcome()
 }
@@ -563,6 +667,22 @@ type StreamResult_Lookup struct {
 	Lookup *LookupResponse `protobuf:"bytes,12,opt,name=lookup,proto3,oneof"`
 }
 
+type StreamResult_CreateAccount struct {
+	CreateAccount *CreateAccountResponse `protobuf:"bytes,13,opt,name=create_account,json=createAccount,proto3,oneof"`
+}
+
+type StreamResult_UpdateAccount struct {
+	UpdateAccount *UpdateAccountResponse `protobuf:"bytes,14,opt,name=update_account,json=updateAccount,proto3,oneof"`
+}
+
+type StreamResult_GetAccount struct {
+	GetAccount *GetAccountResponse `protobuf:"bytes,15,opt,name=get_account,json=getAccount,proto3,oneof"`
+}
+
+type StreamResult_ListHolds struct {
+	ListHolds *ListHoldsResponse `protobuf:"bytes,16,opt,name=list_holds,json=listHolds,proto3,oneof"`
+}
+
 func (*StreamResult_Error) isStreamResult_Outcome() {}
 
 func (*StreamResult_Get) isStreamResult_Outcome() {}
@@ -584,6 +704,14 @@ func (*StreamResult_Void) isStreamResult_Outcome() {}
 func (*StreamResult_Hold) isStreamResult_Outcome() {}
 
 func (*StreamResult_Lookup) isStreamResult_Outcome() {}
+
+func (*StreamResult_CreateAccount) isStreamResult_Outcome() {}
+
+func (*StreamResult_UpdateAccount) isStreamResult_Outcome() {}
+
+func (*StreamResult_GetAccount) isStreamResult_Outcome() {}
+
+func (*StreamResult_ListHolds) isStreamResult_Outcome() {}
 
 // StreamError is the error with which the operation would have failed as a call of KV.
 type StreamError struct {
@@ -657,7 +785,7 @@ const file_wqkv_v1_stream_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x18.wqkv.v1.StreamOperationR\n" +
 	"operations\x123\n" +
-	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\"\x85\x04\n" +
+	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\"\x90\x06\n" +
 	"\x0fStreamOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x03get\x18\x03 \x01(\v2\x13.wqkv.v1.GetRequestH\x00R\x03get\x12'\n" +
@@ -670,11 +798,17 @@ const file_wqkv_v1_stream_proto_rawDesc = "" +
 	"\x04void\x18\n" +
 	" \x01(\v2\x14.wqkv.v1.VoidRequestH\x00R\x04void\x12*\n" +
 	"\x04hold\x18\v \x01(\v2\x14.wqkv.v1.HoldRequestH\x00R\x04hold\x120\n" +
-	"\x06lookup\x18\f \x01(\v2\x16.wqkv.v1.LookupRequestH\x00R\x06lookupB\t\n" +
+	"\x06lookup\x18\f \x01(\v2\x16.wqkv.v1.LookupRequestH\x00R\x06lookup\x12F\n" +
+	"\x0ecreate_account\x18\r \x01(\v2\x1d.wqkv.v1.CreateAccountRequestH\x00R\rcreateAccount\x12F\n" +
+	"\x0eupdate_account\x18\x0e \x01(\v2\x1d.wqkv.v1.UpdateAccountRequestH\x00R\rupdateAccount\x12=\n" +
+	"\vget_account\x18\x0f \x01(\v2\x1a.wqkv.v1.GetAccountRequestH\x00R\n" +
+	"getAccount\x12:\n" +
+	"\n" +
+	"list_holds\x18\x10 \x01(\v2\x19.wqkv.v1.ListHoldsRequestH\x00R\tlistHoldsB\t\n" +
 	"\arequest\"]\n" +
 	"\x0eStreamResponse\x12/\n" +
 	"\aresults\x18\x01 \x03(\v2\x15.wqkv.v1.StreamResultR\aresults\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining\"\xba\x04\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\"\xc9\x06\n" +
 	"\fStreamResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.wqkv.v1.StreamErrorH\x00R\x05error\x12(\n" +
@@ -688,7 +822,13 @@ const file_wqkv_v1_stream_proto_rawDesc = "" +
 	"\x04void\x18\n" +
 	" \x01(\v2\x15.wqkv.v1.VoidResponseH\x00R\x04void\x12+\n" +
 	"\x04hold\x18\v \x01(\v2\x15.wqkv.v1.HoldResponseH\x00R\x04hold\x121\n" +
-	"\x06lookup\x18\f \x01(\v2\x17.wqkv.v1.LookupResponseH\x00R\x06lookupB\t\n" +
+	"\x06lookup\x18\f \x01(\v2\x17.wqkv.v1.LookupResponseH\x00R\x06lookup\x12G\n" +
+	"\x0ecreate_account\x18\r \x01(\v2\x1e.wqkv.v1.CreateAccountResponseH\x00R\rcreateAccount\x12G\n" +
+	"\x0eupdate_account\x18\x0e \x01(\v2\x1e.wqkv.v1.UpdateAccountResponseH\x00R\rupdateAccount\x12>\n" +
+	"\vget_account\x18\x0f \x01(\v2\x1b.wqkv.v1.GetAccountResponseH\x00R\n" +
+	"getAccount\x12;\n" +
+	"\n" +
+	"list_holds\x18\x10 \x01(\v2\x1a.wqkv.v1.ListHoldsResponseH\x00R\tlistHoldsB\t\n" +
 	"\aoutcome\"S\n" +
 	"\vStreamError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
@@ -711,32 +851,40 @@ func file_wqkv_v1_stream_proto_rawDescGZIP() []byte {
 
 var file_wqkv_v1_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_wqkv_v1_stream_proto_goTypes = []any{
-	(*StreamRequest)(nil),       // 0: wqkv.v1.StreamRequest
-	(*StreamOperation)(nil),     // 1: wqkv.v1.StreamOperation
-	(*StreamResponse)(nil),      // 2: wqkv.v1.StreamResponse
-	(*StreamResult)(nil),        // 3: wqkv.v1.StreamResult
-	(*StreamError)(nil),         // 4: wqkv.v1.StreamError
-	(*durationpb.Duration)(nil), // 5: google.protobuf.Duration
-	(*GetRequest)(nil),          // 6: wqkv.v1.GetRequest
-	(*PutRequest)(nil),          // 7: wqkv.v1.PutRequest
-	(*DeleteRequest)(nil),       // 8: wqkv.v1.DeleteRequest
-	(*AddRequest)(nil),          // 9: wqkv.v1.AddRequest
-	(*ResolveRequest)(nil),      // 10: wqkv.v1.ResolveRequest
-	(*TransferRequest)(nil),     // 11: wqkv.v1.TransferRequest
-	(*CaptureRequest)(nil),      // 12: wqkv.v1.CaptureRequest
-	(*VoidRequest)(nil),         // 13: wqkv.v1.VoidRequest
-	(*HoldRequest)(nil),         // 14: wqkv.v1.HoldRequest
-	(*LookupRequest)(nil),       // 15: wqkv.v1.LookupRequest
-	(*GetResponse)(nil),         // 16: wqkv.v1.GetResponse
-	(*PutResponse)(nil),         // 17: wqkv.v1.PutResponse
-	(*DeleteResponse)(nil),      // 18: wqkv.v1.DeleteResponse
-	(*AddResponse)(nil),         // 19: wqkv.v1.AddResponse
-	(*ResolveResponse)(nil),     // 20: wqkv.v1.ResolveResponse
-	(*TransferResponse)(nil),    // 21: wqkv.v1.TransferResponse
-	(*CaptureResponse)(nil),     // 22: wqkv.v1.CaptureResponse
-	(*VoidResponse)(nil),        // 23: wqkv.v1.VoidResponse
-	(*HoldResponse)(nil),        // 24: wqkv.v1.HoldResponse
-	(*LookupResponse)(nil),      // 25: wqkv.v1.LookupResponse
+	(*StreamRequest)(nil),         // 0: wqkv.v1.StreamRequest
+	(*StreamOperation)(nil),       // 1: wqkv.v1.StreamOperation
+	(*StreamResponse)(nil),        // 2: wqkv.v1.StreamResponse
+	(*StreamResult)(nil),          // 3: wqkv.v1.StreamResult
+	(*StreamError)(nil),           // 4: wqkv.v1.StreamError
+	(*durationpb.Duration)(nil),   // 5: google.protobuf.Duration
+	(*GetRequest)(nil),            // 6: wqkv.v1.GetRequest
+	(*PutRequest)(nil),            // 7: wqkv.v1.PutRequest
+	(*DeleteRequest)(nil),         // 8: wqkv.v1.DeleteRequest
+	(*AddRequest)(nil),            // 9: wqkv.v1.AddRequest
+	(*ResolveRequest)(nil),        // 10: wqkv.v1.ResolveRequest
+	(*TransferRequest)(nil),       // 11: wqkv.v1.TransferRequest
+	(*CaptureRequest)(nil),        // 12: wqkv.v1.CaptureRequest
+	(*VoidRequest)(nil),           // 13: wqkv.v1.VoidRequest
+	(*HoldRequest)(nil),           // 14: wqkv.v1.HoldRequest
+	(*LookupRequest)(nil),         // 15: wqkv.v1.LookupRequest
+	(*CreateAccountRequest)(nil),  // 16: wqkv.v1.CreateAccountRequest
+	(*UpdateAccountRequest)(nil),  // 17: wqkv.v1.UpdateAccountRequest
+	(*GetAccountRequest)(nil),     // 18: wqkv.v1.GetAccountRequest
+	(*ListHoldsRequest)(nil),      // 19: wqkv.v1.ListHoldsRequest
+	(*GetResponse)(nil),           // 20: wqkv.v1.GetResponse
+	(*PutResponse)(nil),           // 21: wqkv.v1.PutResponse
+	(*DeleteResponse)(nil),        // 22: wqkv.v1.DeleteResponse
+	(*AddResponse)(nil),           // 23: wqkv.v1.AddResponse
+	(*ResolveResponse)(nil),       // 24: wqkv.v1.ResolveResponse
+	(*TransferResponse)(nil),      // 25: wqkv.v1.TransferResponse
+	(*CaptureResponse)(nil),       // 26: wqkv.v1.CaptureResponse
+	(*VoidResponse)(nil),          // 27: wqkv.v1.VoidResponse
+	(*HoldResponse)(nil),          // 28: wqkv.v1.HoldResponse
+	(*LookupResponse)(nil),        // 29: wqkv.v1.LookupResponse
+	(*CreateAccountResponse)(nil), // 30: wqkv.v1.CreateAccountResponse
+	(*UpdateAccountResponse)(nil), // 31: wqkv.v1.UpdateAccountResponse
+	(*GetAccountResponse)(nil),    // 32: wqkv.v1.GetAccountResponse
+	(*ListHoldsResponse)(nil),     // 33: wqkv.v1.ListHoldsResponse
 }
 var file_wqkv_v1_stream_proto_depIdxs = []int32{
 	1,  // 0: wqkv.v1.StreamRequest.operations:type_name -> wqkv.v1.StreamOperation
@@ -751,25 +899,33 @@ var file_wqkv_v1_stream_proto_depIdxs = []int32{
 	13, // 9: wqkv.v1.StreamOperation.void:type_name -> wqkv.v1.VoidRequest
 	14, // 10: wqkv.v1.StreamOperation.hold:type_name -> wqkv.v1.HoldRequest
 	15, // 11: wqkv.v1.StreamOperation.lookup:type_name -> wqkv.v1.LookupRequest
-	3,  // 12: wqkv.v1.StreamResponse.results:type_name -> wqkv.v1.StreamResult
-	4,  // 13: wqkv.v1.StreamResult.error:type_name -> wqkv.v1.StreamError
-	16, // 14: wqkv.v1.StreamResult.get:type_name -> wqkv.v1.GetResponse
-	17, // 15: wqkv.v1.StreamResult.put:type_name -> wqkv.v1.PutResponse
-	18, // 16: wqkv.v1.StreamResult.delete:type_name -> wqkv.v1.DeleteResponse
-	19, // 17: wqkv.v1.StreamResult.add:type_name -> wqkv.v1.AddResponse
-	20, // 18: wqkv.v1.StreamResult.resolve:type_name -> wqkv.v1.ResolveResponse
-	21, // 19: wqkv.v1.StreamResult.transfer:type_name -> wqkv.v1.TransferResponse
-	22, // 20: wqkv.v1.StreamResult.capture:type_name -> wqkv.v1.CaptureResponse
-	23, // 21: wqkv.v1.StreamResult.void:type_name -> wqkv.v1.VoidResponse
-	24, // 22: wqkv.v1.StreamResult.hold:type_name -> wqkv.v1.HoldResponse
-	25, // 23: wqkv.v1.StreamResult.lookup:type_name -> wqkv.v1.LookupResponse
-	0,  // 24: wqkv.v1.KVStream.Execute:input_type -> wqkv.v1.StreamRequest
-	2,  // 25: wqkv.v1.KVStream.Execute:output_type -> wqkv.v1.StreamResponse
-	25, // [25:26] is the sub-list for method output_type
-	24, // [24:25] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	16, // 12: wqkv.v1.StreamOperation.create_account:type_name -> wqkv.v1.CreateAccountRequest
+	17, // 13: wqkv.v1.StreamOperation.update_account:type_name -> wqkv.v1.UpdateAccountRequest
+	18, // 14: wqkv.v1.StreamOperation.get_account:type_name -> wqkv.v1.GetAccountRequest
+	19, // 15: wqkv.v1.StreamOperation.list_holds:type_name -> wqkv.v1.ListHoldsRequest
+	3,  // 16: wqkv.v1.StreamResponse.results:type_name -> wqkv.v1.StreamResult
+	4,  // 17: wqkv.v1.StreamResult.error:type_name -> wqkv.v1.StreamError
+	20, // 18: wqkv.v1.StreamResult.get:type_name -> wqkv.v1.GetResponse
+	21, // 19: wqkv.v1.StreamResult.put:type_name -> wqkv.v1.PutResponse
+	22, // 20: wqkv.v1.StreamResult.delete:type_name -> wqkv.v1.DeleteResponse
+	23, // 21: wqkv.v1.StreamResult.add:type_name -> wqkv.v1.AddResponse
+	24, // 22: wqkv.v1.StreamResult.resolve:type_name -> wqkv.v1.ResolveResponse
+	25, // 23: wqkv.v1.StreamResult.transfer:type_name -> wqkv.v1.TransferResponse
+	26, // 24: wqkv.v1.StreamResult.capture:type_name -> wqkv.v1.CaptureResponse
+	27, // 25: wqkv.v1.StreamResult.void:type_name -> wqkv.v1.VoidResponse
+	28, // 26: wqkv.v1.StreamResult.hold:type_name -> wqkv.v1.HoldResponse
+	29, // 27: wqkv.v1.StreamResult.lookup:type_name -> wqkv.v1.LookupResponse
+	30, // 28: wqkv.v1.StreamResult.create_account:type_name -> wqkv.v1.CreateAccountResponse
+	31, // 29: wqkv.v1.StreamResult.update_account:type_name -> wqkv.v1.UpdateAccountResponse
+	32, // 30: wqkv.v1.StreamResult.get_account:type_name -> wqkv.v1.GetAccountResponse
+	33, // 31: wqkv.v1.StreamResult.list_holds:type_name -> wqkv.v1.ListHoldsResponse
+	0,  // 32: wqkv.v1.KVStream.Execute:input_type -> wqkv.v1.StreamRequest
+	2,  // 33: wqkv.v1.KVStream.Execute:output_type -> wqkv.v1.StreamResponse
+	33, // [33:34] is the sub-list for method output_type
+	32, // [32:33] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_stream_proto_init() }
@@ -789,6 +945,10 @@ func file_wqkv_v1_stream_proto_init() {
 		(*StreamOperation_Void)(nil),
 		(*StreamOperation_Hold)(nil),
 		(*StreamOperation_Lookup)(nil),
+		(*StreamOperation_CreateAccount)(nil),
+		(*StreamOperation_UpdateAccount)(nil),
+		(*StreamOperation_GetAccount)(nil),
+		(*StreamOperation_ListHolds)(nil),
 	}
 	file_wqkv_v1_stream_proto_msgTypes[3].OneofWrappers = []any{
 		(*StreamResult_Error)(nil),
@@ -802,6 +962,10 @@ func file_wqkv_v1_stream_proto_init() {
 		(*StreamResult_Void)(nil),
 		(*StreamResult_Hold)(nil),
 		(*StreamResult_Lookup)(nil),
+		(*StreamResult_CreateAccount)(nil),
+		(*StreamResult_UpdateAccount)(nil),
+		(*StreamResult_GetAccount)(nil),
+		(*StreamResult_ListHolds)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

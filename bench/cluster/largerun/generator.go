@@ -42,6 +42,7 @@ func (m *machine) runGenerator(ctx context.Context) error {
 	debug.SetGCPercent(gcPercent)
 	g := &generator{schedule: schedule{m, m.newRouter()}, verifyTimeout: verifyTimeout, fenceTimeout: generatorJoinTimeout}
 	defer g.router.Close()
+	startedAt := time.Now()
 	if m.getGeneratorIndex() == 0 {
 		if err := m.formCluster(ctx); err != nil {
 			return err
@@ -50,6 +51,7 @@ func (m *machine) runGenerator(ctx context.Context) error {
 	if err := pollUntil(ctx, func() bool { _, err := g.router.LoadMap(ctx); return err == nil }); err != nil {
 		return fmt.Errorf("wait for the cluster map: %w", err)
 	}
+	m.recordTask("form the cluster", startedAt)
 	stepsErr := g.runSteps(ctx)
 	end, err := g.joinStep(ctx, &step{Name: endStepName})
 	sleepUntil(ctx, end) // a next run must not find these nodes
@@ -106,7 +108,10 @@ func (g *generator) buildConfig(current *step) (config loadgen.Config, tenant in
 	}
 	config.Concurrency, config.Timeout = cmp.Or(current.Concurrency, config.Concurrency), operationTimeout
 	config.WarmUp, config.Duration = time.Duration(current.WarmUpSeconds)*time.Second, time.Duration(current.countSeconds())*time.Second
-	config.UsesTurns = current.UsesTurns
+	config.UsesTurns, config.UsesIdempotencyKeys = current.UsesTurns, current.UsesIdempotencyKeys
+	if current.SendsTransfers {
+		config.Workload, config.WritePercent = loadgen.Payments, 100
+	}
 	config.HistoryKeyCount, config.HistoryLimit = 2, maxHistoryEntries/config.GeneratorCount
 	if current.HotRate > 0 {
 		config.Workload, config.HotKey, config.HotOperation, config.HotRate = loadgen.Merchant, current.HotKey, current.HotOperation, current.HotRate
@@ -148,7 +153,10 @@ func (g *generator) runBench(ctx context.Context, current *step) error {
 	}
 
 	hadUnresolvedWrites := g.hasUnresolvedWrites
+	loadStartedAt := time.Now()
+	var stepEndsAt time.Time
 	config.WaitForStart = func() (start time.Time, err error) {
+		g.recordTask(current.Name+": load the keys", loadStartedAt)
 		if start, err = g.joinStep(ctx, current); err == nil && time.Now().After(start) {
 			err = fmt.Errorf("joined the step %v after its start", time.Since(start))
 		}
@@ -156,6 +164,10 @@ func (g *generator) runBench(ctx context.Context, current *step) error {
 			g.hasUnresolvedWrites = true // until a result proves otherwise
 			verifyDuration := g.verifyTimeout + time.Duration(config.KeyCount/config.GeneratorCount/verifiedKeysPerSecond)*time.Second
 			time.AfterFunc(time.Until(current.getTime(start, current.countSeconds()))+verifyDuration, cancel)
+			stepEndsAt = current.getTime(start, current.countSeconds())
+			if g.generatorCount > 0 {
+				go g.recordSamples(ctx, current, start, nil)
+			}
 			if g.getGeneratorIndex() == 0 {
 				go g.coordinatePhases(ctx, current, start)
 			}
@@ -173,6 +185,7 @@ func (g *generator) runBench(ctx context.Context, current *step) error {
 	if result == nil {
 		return err
 	}
+	g.recordTask(current.Name+": verify the balances", stepEndsAt)
 	g.hasUnresolvedWrites = hadUnresolvedWrites || result.UnresolvedCount > 0
 	return errors.Join(err, g.saveResult(current, *result))
 }

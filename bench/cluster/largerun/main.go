@@ -37,7 +37,7 @@ func runMachine(arguments []string) (err error) {
 	m, flags := &machine{}, pflag.NewFlagSet("largerun run", pflag.ExitOnError)
 	planPath := flags.String("plan", "", "TOML file of the steps")
 	flags.StringVar(&m.binary, "wqkv", "wqkv", "the wqkv binary")
-	flags.IntVar(&m.index, "index", 0, "this machine: the storage machines come first, then the generators")
+	flags.IntVar(&m.index, "index", 0, "this machine: the storage machines come first, then the generators, then the two observers")
 	flags.IntVar(&m.storageCount, "storage-machines", 7, "number of storage machines")
 	flags.IntVar(&m.generatorCount, "generators", 0, "number of generator machines; 0: every storage machine is one too")
 	flags.StringVar(&m.hostFormat, "host-format", "127.0.0.1", "host name of a machine, in which {} stands for its index")
@@ -56,6 +56,9 @@ func runMachine(arguments []string) (err error) {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	if m.getObserverIndex() >= 0 {
+		return m.runObserver(ctx)
+	}
 	var roles sync.WaitGroup
 	var storageErr, generatorErr error
 	if m.index < m.storageCount {

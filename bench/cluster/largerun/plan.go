@@ -16,6 +16,7 @@ import (
 type plan struct {
 	NodesPerMachine int      `toml:"nodes_per_machine"`
 	InitFlags       []string `toml:"init_flags"`
+	ServerFlags     []string `toml:"server_flags"`
 	Steps           []step   `toml:"step"`
 }
 
@@ -27,8 +28,11 @@ type step struct {
 	// Rate is in operations per second; 0: closed loop, with Concurrency in flight per generator.
 	Rate        float64 `toml:"rate"`
 	Concurrency int     `toml:"concurrency"`
-	// UsesTurns is the flag --turns of `wqkv bench`.
-	UsesTurns bool `toml:"turns"`
+	// UsesTurns and UsesIdempotencyKeys are the flags --turns and --idempotency-keys of `wqkv bench`.
+	UsesTurns           bool `toml:"turns"`
+	UsesIdempotencyKeys bool `toml:"idempotency_keys"`
+	// SendsTransfers makes every operation a transfer between two accounts.
+	SendsTransfers bool `toml:"transfers"`
 	// Steps with equal KeySet, KeyCount, TenantSize and CellCount use the same keys.
 	KeySet   string `toml:"key_set"`
 	KeyCount int    `toml:"keys"`
@@ -42,6 +46,11 @@ type step struct {
 	HotClientCount int                  `toml:"hot_clients"`
 	HotOperation   loadgen.HotOperation `toml:"hot_operation"`
 	HotKey         string               `toml:"hot_key"`
+
+	// HasFeedConsumer makes the first observer follow and verify the changes of KeySet, which the next step must not write.
+	HasFeedConsumer bool `toml:"feed"`
+	// BackupSecond is the time after the warm-up at which the second observer starts a backup; 0: no backup.
+	BackupSecond int `toml:"backup_second"`
 
 	// WaitsForSignal delays the start until the key largerun/NAME/signal exists. Whoever writes
 	// that key knows the start to a second, and can time faults from outside the machines.
@@ -62,6 +71,8 @@ type phase struct {
 	NetworkDelayMs  int `toml:"network_delay_ms"`
 	// ReweightRate is the forced vote changes per second and storage machine. The hot key's shard gets ten more.
 	ReweightRate float64 `toml:"reweight_rate"`
+	// IsProfiled saves a CPU profile of each selected machine's first node.
+	IsProfiled bool `toml:"profile"`
 }
 
 func readPlan(path string) (parsed plan, err error) {

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"bytes"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"os"
@@ -21,12 +19,14 @@ func printReport(arguments []string) error {
 	flags := pflag.NewFlagSet("largerun report", pflag.ExitOnError)
 	planPath := flags.String("plan", "", "TOML file of the steps")
 	clockError := flags.Duration("clock-error", 100*time.Millisecond, "largest difference between two generators' clocks")
+	showsBreakdown := flags.Bool("breakdown", false, "also print where the machines' time went, and which were last")
 	_ = flags.Parse(arguments) // exits on an error
 	reported, err := readPlan(*planPath)
 	if err != nil {
 		return err
 	}
-	samples := readSamples(flags.Args())
+	samples := readRecords[sample](flags.Args(), samplesFileName)
+	observations := readRecords[observation](flags.Args(), observationsFileName)
 	fmt.Println("Latencies are p50 / p99 / p99.9 in ms.")
 	var outcome verdict
 	for _, current := range reported.Steps {
@@ -40,11 +40,22 @@ func printReport(arguments []string) error {
 				getMs := func(percentile float64) float64 { return float64(roundTrips.ValueAtPercentile(percentile)) / 1000 }
 				fmt.Printf("  %-12s %.0f round trips/s; %.1f / %.1f / %.1f\n", window.Name, opsPerSecond, getMs(50), getMs(99), getMs(99.9))
 			}
-			printSamples(slices.DeleteFunc(slices.Clone(samples), func(s sample) bool { return s.Step != current.Name || s.Phase != window.Name }), opsPerSecond)
+			phaseSamples := slices.DeleteFunc(slices.Clone(samples), func(s sample) bool { return s.Step != current.Name || s.Phase != window.Name })
+			printSamples(slices.DeleteFunc(slices.Clone(phaseSamples), func(s sample) bool { return s.IsGenerator }), opsPerSecond)
+			if *showsBreakdown {
+				if len(results) > 0 {
+					printGeneratorSpread(results, window)
+				}
+				printBreakdown(phaseSamples)
+			}
 		}
 		if current.Interface != "echo" {
 			outcome.verifyStep(current.Name, results, *clockError)
 		}
+		outcome.verifyObservations(&current, observations)
+	}
+	if *showsBreakdown {
+		printTasks(readRecords[task](flags.Args(), tasksFileName))
 	}
 	return outcome.buildError()
 }
@@ -65,20 +76,6 @@ func readResults(directories []string, stepName string) (results []*loadgen.Resu
 		}
 	}
 	return results, roundTrips
-}
-
-// readSamples skips missing files, and lines that a power loss has damaged.
-func readSamples(directories []string) (samples []sample) {
-	for _, directory := range directories {
-		text, _ := os.ReadFile(filepath.Join(directory, samplesFileName))
-		for line := range bytes.Lines(text) {
-			var decoded sample
-			if json.Unmarshal(line, &decoded) == nil {
-				samples = append(samples, decoded)
-			}
-		}
-	}
-	return samples
 }
 
 // printSamples describes the storage machines during one phase. Their CPU use is as seen from inside.

@@ -76,6 +76,18 @@ func (s schedule) waitForStart(ctx context.Context, stepName string) (time.Time,
 	return time.Unix(unixSeconds, 0), nil
 }
 
+// followSteps calls run for each step of the plan, once its start is known.
+func (s schedule) followSteps(ctx context.Context, run func(current *step, start time.Time)) error {
+	for index := range s.plan.Steps {
+		start, err := s.waitForStart(ctx, s.plan.Steps[index].Name)
+		if err != nil {
+			return err
+		}
+		run(&s.plan.Steps[index], start)
+	}
+	return nil
+}
+
 // joinStep counts this generator as ready, and returns the step's start.
 func (s schedule) joinStep(ctx context.Context, joined *step) (time.Time, error) {
 	if err := s.addNumber(ctx, joined.Name, "ready", 1); err != nil {

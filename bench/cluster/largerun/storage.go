@@ -36,18 +36,16 @@ func (m *machine) runStorage(ctx context.Context) error {
 	}
 	steps := schedule{m, m.newRouter()}
 	defer steps.router.Close()
-	for index := range m.plan.Steps {
-		current := &m.plan.Steps[index]
-		start, err := steps.waitForStart(ctx, current.Name)
-		if err != nil {
-			return err
-		}
+	err = steps.followSteps(ctx, func(current *step, start time.Time) {
 		var tasks sync.WaitGroup
 		tasks.Go(func() { m.recordSamples(ctx, current, start, nodes) })
 		for offset := range nodes {
 			tasks.Go(func() { m.injectFaults(ctx, current, start, offset, nodes[offset].Process) })
 		}
 		tasks.Wait()
+	})
+	if err != nil {
+		return err
 	}
 	end, err := steps.waitForStart(ctx, endStepName)
 	sleepUntil(ctx, end)
@@ -66,7 +64,7 @@ func (m *machine) startNode(ctx context.Context, offset int) (*exec.Cmd, error) 
 	if m.plan.NodesPerMachine > 1 {
 		arguments = append(arguments, "--machine", fmt.Sprint("m", m.index))
 	}
-	node := m.buildCommand(ctx, name, arguments...)
+	node := m.buildCommand(ctx, name, append(arguments, m.plan.ServerFlags...)...)
 	return node, m.startLogged(node, name)
 }
 
@@ -105,6 +103,9 @@ func (m *machine) injectFaults(ctx context.Context, current *step, start time.Ti
 			active = &phase{}
 		}
 		setDelay(active.NetworkDelayMs)
+		if active.IsProfiled && offset == 0 {
+			go m.saveProfile(ctx, current.Name+"-"+active.Name, active.Seconds)
+		}
 		if active.PauseMs > 0 {
 			pauseRepeatedly(ctx, node, time.Duration(active.PauseMs)*time.Millisecond, time.Duration(active.PauseIntervalMs)*time.Millisecond, end)
 		}

@@ -64,6 +64,28 @@ func (v *verdict) verifyStep(stepName string, results []*loadgen.Result, clockEr
 		verifiedCount, len(tenants), balanceCount, historyCount, failureCounts, remarks)
 }
 
+// verifyObservations prints the step's feed consumer and backup. One that failed or is missing makes the step inconclusive.
+func (v *verdict) verifyObservations(verified *step, observations []observation) {
+	for observer, isPlanned := range map[string]bool{"feed": verified.HasFeedConsumer, "backup": verified.BackupSecond > 0} {
+		if !isPlanned {
+			continue
+		}
+		observed := observation{Error: "the observer saved no result"}
+		for _, candidate := range observations {
+			if candidate.Step == verified.Name && candidate.Observer == observer {
+				observed = candidate
+			}
+		}
+		fmt.Printf("  %s: %s\n", observer, observed.Summary)
+		if observed.Error != "" {
+			fmt.Printf("  the %s failed: %s\n", observer, observed.Error)
+			v.inconclusiveSteps = append(v.inconclusiveSteps, verified.Name+" ("+observer+")")
+		}
+		v.violationCount += int64(len(observed.Violations))
+		v.violations = append(v.violations, observed.Violations...)
+	}
+}
+
 // buildError returns nil if every step was verified. A wrong answer takes precedence over missing evidence.
 func (v *verdict) buildError() error {
 	switch {

@@ -12,7 +12,9 @@ var ErrMalformed = errors.New("malformed encoding")
 // Reader decodes fields from a byte slice. The first error is sticky and later
 // reads return zero values, so a decoder checks Err once, at its end.
 type Reader struct {
+	// data[offset:] is unread. A read stores no pointer, which would need a write barrier.
 	data   []byte
+	offset int
 	failed bool
 }
 
@@ -20,10 +22,13 @@ type Reader struct {
 func NewReader(data []byte) Reader { return Reader{data: data} }
 
 // Len returns the number of unread bytes.
-func (r *Reader) Len() int { return len(r.data) }
+func (r *Reader) Len() int { return len(r.data) - r.offset }
 
 // Fail marks the input as malformed.
-func (r *Reader) Fail() { r.data, r.failed = nil, true }
+func (r *Reader) Fail() {
+	r.offset = len(r.data)
+	r.failed = true
+}
 
 // Err returns ErrMalformed if any read failed.
 func (r *Reader) Err() error {
@@ -35,7 +40,7 @@ func (r *Reader) Err() error {
 
 // Finish is like Err, and also rejects unread bytes.
 func (r *Reader) Finish() error {
-	if len(r.data) > 0 {
+	if r.Len() > 0 {
 		r.Fail()
 	}
 	return r.Err()
@@ -43,13 +48,12 @@ func (r *Reader) Finish() error {
 
 // Byte reads one byte.
 func (r *Reader) Byte() byte {
-	if len(r.data) == 0 {
+	if r.offset >= len(r.data) {
 		r.failed = true
 		return 0
 	}
-	value := r.data[0]
-	r.data = r.data[1:]
-	return value
+	r.offset++
+	return r.data[r.offset-1]
 }
 
 // Bool reads a value written by AppendBool.
@@ -57,26 +61,27 @@ func (r *Reader) Bool() bool { return r.Byte() != 0 }
 
 // Uint64 reads a little-endian fixed-width integer.
 func (r *Reader) Uint64() uint64 {
-	if len(r.data) < 8 {
+	if r.Len() < 8 {
 		r.Fail()
 		return 0
 	}
-	value := binary.LittleEndian.Uint64(r.data)
-	r.data = r.data[8:]
-	return value
+	r.offset += 8
+	return binary.LittleEndian.Uint64(r.data[r.offset-8:])
 }
 
 // Uvarint reads an unsigned variable-length integer.
 func (r *Reader) Uvarint() uint64 {
-	if len(r.data) > 0 && r.data[0] < 0x80 {
-		return uint64(r.Byte()) // most fields are small
+	rest := r.data[r.offset:]
+	if len(rest) > 0 && rest[0] < 0x80 { // most fields are small
+		r.offset++
+		return uint64(rest[0])
 	}
-	value, size := binary.Uvarint(r.data)
+	value, size := binary.Uvarint(rest)
 	if size <= 0 {
 		r.Fail()
 		return 0
 	}
-	r.data = r.data[size:]
+	r.offset += size
 	return value
 }
 
@@ -88,27 +93,37 @@ func (r *Reader) Varint() int64 {
 
 // Count reads a Uvarint and fails if it exceeds limit.
 func (r *Reader) Count(limit int) int {
-	value := r.Uvarint()
-	if value > uint64(limit) {
+	// This repeats Uvarint, whose call would double the cost.
+	value, size := binary.Uvarint(r.data[r.offset:])
+	if size <= 0 || value > uint64(limit) {
 		r.Fail()
 		return 0
 	}
+	r.offset += size
 	return int(value)
 }
 
 // Take reads the next size bytes.
 func (r *Reader) Take(size int) []byte {
-	if size > len(r.data) {
+	if size > r.Len() || r.failed {
 		r.Fail()
 		return nil
 	}
-	value := r.data[:size:size]
-	r.data = r.data[size:]
-	return value
+	r.offset += size
+	return r.data[r.offset-size : r.offset : r.offset]
 }
 
 // Bytes reads a slice written by AppendBytes.
-func (r *Reader) Bytes() []byte { return r.Take(r.Count(len(r.data))) }
+func (r *Reader) Bytes() []byte {
+	// A short slice needs no further call.
+	rest := r.data[r.offset:]
+	if len(rest) > 0 && int(rest[0]) < min(len(rest), 0x80) {
+		end := 1 + int(rest[0])
+		r.offset += end
+		return rest[1:end:end]
+	}
+	return r.Take(r.Count(r.Len()))
+}
 
 // AppendBytes appends value with a length prefix.
 func AppendBytes[T []byte | string](dst []byte, value T) []byte {

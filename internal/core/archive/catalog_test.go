@@ -154,7 +154,7 @@ func TestCatalogKeepsEveryRecord(t *testing.T) {
 				}
 				builtFiles = append(builtFiles, a.addTail(hashes...))
 			case choice < 22:
-				policy := MergePolicy{MaxYoungRecords: 5 + random.IntN(30), TierRunCount: 4, FileBytes: pageBytes << random.IntN(4)}
+				policy := MergePolicy{MaxYoungFilterBytes: 400 + random.Int64N(2400), TierRunCount: 4, FileBytes: pageBytes << random.IntN(4)}
 				if extent, ok := policy.PlanMerge(&a.catalog); ok {
 					builtFiles = append(builtFiles, a.buildMerged(extent))
 				}
@@ -275,7 +275,7 @@ func TestMalformedCatalogIsRefusedOrUsable(t *testing.T) {
 	}
 	a.mergeTails(1, 3, Range{First: 0, Last: 1 << 62})
 	encoded := a.catalog.AppendTo(nil)
-	policy := MergePolicy{MaxYoungRecords: 1, TierRunCount: 4, FileBytes: pageBytes}
+	policy := MergePolicy{MaxYoungFilterBytes: 1, TierRunCount: 4, FileBytes: pageBytes}
 	for offset := range encoded {
 		reader := codec.NewReader(encoded[:offset])
 		ReadCatalog(&reader)

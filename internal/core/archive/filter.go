@@ -17,6 +17,13 @@ func (f Filter) MayContain(hash uint64) bool { return f.fuse.Contains(hash) }
 // GetMemoryBytes returns the size of the filter in memory.
 func (f Filter) GetMemoryBytes() int { return 2 * len(f.fuse.Fingerprints) }
 
+// BoundFilterBytes is an upper bound of the size in memory of the file's filter, by which both the merge policy and
+// the cache count it. Whole pages would overstate that of a small file.
+func (d *Descriptor) BoundFilterBytes() int64 {
+	const maxBytesPerRecord, maxFixedBytes = 3, 384
+	return min(d.GetFileBytes()-d.GetFilterOffset(), maxBytesPerRecord*int64(d.RecordCount)+maxFixedBytes)
+}
+
 // The stored filter is a checksum of the rest (8) and the library's encoding: a seed (8), four sizes (4 each),
 // the fingerprint count (4) and the fingerprints (2 each). Zeros fill its last page.
 const (

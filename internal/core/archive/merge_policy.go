@@ -1,8 +1,8 @@
 package archive
 
 // The newest runs are young: they are small, and a node keeps their filters in memory. Each costs a lookup one probe
-// of a filter, so they are merged rarely, in tiers. A run that has reached MaxYoungRecords is old, and so are all
-// before it. Each of those can cost a lookup one read, so there are at most MaxOldRuns.
+// of a filter, so they are merged rarely, in tiers. A run whose filters have reached MaxYoungFilterBytes is old, and
+// so are all before it. Each of those can cost a lookup one read, so there are at most MaxOldRuns.
 
 import (
 	"math"
@@ -18,9 +18,9 @@ const settledOldRuns = MaxOldRuns - 1
 
 // MergePolicy chooses the next merge. Only a leader consults it, so it may differ between nodes and over time.
 type MergePolicy struct {
-	// MaxYoungRecords should be half of the records whose filters fit the shard's share of memory.
+	// MaxYoungFilterBytes should be half of the shard's share of the memory for filters.
 	// The other half is for the tails that arrive while the young runs become an old one.
-	MaxYoungRecords int
+	MaxYoungFilterBytes int64
 	// TierRunCount young runs of similar size are merged. It is at least 4.
 	TierRunCount int
 	// FileBytes is the intended size of a merged file, which also bounds the memory and the time of a step.
@@ -47,7 +47,7 @@ func (p MergePolicy) PlanMerge(catalog *Catalog) (extent Extent, ok bool) {
 
 // chooseInputs returns the runs of a new merge, or nil. They are among idle, which follows the last merge in progress.
 func (p MergePolicy) chooseInputs(earlier, idle []run) []run {
-	// sizes has one element for each run that a lookup can visit, in units of MaxYoungRecords. It ends with idle.
+	// sizes has one element for each run that a lookup can visit, in units of MaxYoungFilterBytes. It ends with idle.
 	var sizes []float64
 	for _, current := range slices.Concat(earlier, idle) {
 		parts := current.sources
@@ -55,8 +55,7 @@ func (p MergePolicy) chooseInputs(earlier, idle []run) []run {
 			parts = []run{current}
 		}
 		for _, part := range parts {
-			recordCount, _ := part.estimateSize()
-			sizes = append(sizes, recordCount/float64(p.MaxYoungRecords))
+			sizes = append(sizes, part.estimateSize().filterBytes/float64(p.MaxYoungFilterBytes))
 		}
 	}
 	oldCount := len(sizes)
@@ -68,7 +67,8 @@ func (p MergePolicy) chooseInputs(earlier, idle []run) []run {
 	youngStart := len(idle) - (len(sizes) - oldCount)
 	switch {
 	case youngStart < 0:
-		return nil // a merge of young runs is short, so it ends first
+		// The young runs are being merged, which for a large share takes a minute. Each tail meanwhile adds a probe.
+		return p.chooseTier(idle)
 	case youngSize >= 1 && oldCount >= settledOldRuns && youngStart > 0:
 		return idle[youngStart-1:]
 	case youngSize >= 1 && oldCount < MaxOldRuns:
@@ -92,7 +92,7 @@ func countOldInputs(sizes []float64) int {
 		return 0
 	}
 	if len(sizes) > settledOldRuns {
-		return len(sizes) - 1 // MaxYoungRecords has fallen
+		return len(sizes) - 1 // MaxYoungFilterBytes has fallen
 	}
 	oldest := sizes[0]
 	middle := sizes[1]
@@ -113,7 +113,7 @@ func countOldInputs(sizes []float64) int {
 func (p MergePolicy) chooseTier(young []run) []run {
 	var totalCount, largestCount float64
 	for start := range slices.Backward(young) {
-		recordCount, _ := young[start].estimateSize()
+		recordCount := young[start].estimateSize().recordCount
 		totalCount += recordCount
 		largestCount = max(largestCount, recordCount)
 		if len(young)-start >= p.TierRunCount && 2*totalCount >= float64(p.TierRunCount)*largestCount {
@@ -128,8 +128,7 @@ func (p MergePolicy) planStep(inputs []run, firstHash uint64) Extent {
 	hashes := Range{First: firstHash, Last: AllHashes.Last}
 	remainingBytes := 0.0
 	for _, input := range inputs {
-		_, fileBytes := input.estimateSize()
-		remainingBytes += fileBytes * hashes.getShare()
+		remainingBytes += input.estimateSize().fileBytes * hashes.getShare()
 	}
 	stepCount := uint64(math.Ceil(remainingBytes / float64(p.FileBytes)))
 	if stepCount > 1 {

@@ -10,6 +10,8 @@ const (
 	// modelRecordBytes is the measured size on disk of an outcome, with its share of slack and filter.
 	modelRecordBytes = 48
 	modelTailRecords = 24_000
+	// modelFilterBytes are those of a million records.
+	modelFilterBytes = 2_300_000
 )
 
 // sizeModel runs the real catalog and policy on descriptors without files, so that it can cover years.
@@ -27,8 +29,9 @@ type sizeModel struct {
 }
 
 func describeFile(extent Extent, recordCount int) Descriptor {
-	pageCount := max(recordCount*modelRecordBytes/pageBytes, 1)
-	return Descriptor{Extent: extent, Summary: Summary{RecordCount: recordCount}, HomePageCount: pageCount, PageCount: pageCount, FilterPageCount: 1}
+	filterPageCount := recordCount*modelFilterBytes/1_000_000/pageBytes + 1
+	pageCount := max(recordCount*modelRecordBytes/pageBytes+1-filterPageCount, 1)
+	return Descriptor{Extent: extent, Summary: Summary{RecordCount: recordCount}, HomePageCount: pageCount, PageCount: pageCount, FilterPageCount: filterPageCount}
 }
 
 // addTail adds a tail, and then merges for as long as speedFactor times its size allows.
@@ -61,14 +64,14 @@ func (m *sizeModel) addTail(recordCount int, speedFactor int64) {
 	}
 }
 
-// measureLookup follows the last hash, which every merge reaches last. Filters fit for twice MaxYoungRecords, newest first.
+// measureLookup follows the last hash, which every merge reaches last. Filters fit for twice MaxYoungFilterBytes, newest first.
 func (m *sizeModel) measureLookup() {
-	filteredCount := 0.0
+	filterBytes := 0.0
 	readCount := 0
 	probeCount := 0
 	for file := range m.catalog.ListFiles(Range{First: AllHashes.Last, Last: AllHashes.Last}) {
-		filteredCount += float64(file.RecordCount) / file.Hashes.getShare()
-		if filteredCount > 2*float64(m.policy.MaxYoungRecords) {
+		filterBytes += float64(file.BoundFilterBytes()) / file.Hashes.getShare()
+		if filterBytes > 2*float64(m.policy.MaxYoungFilterBytes) {
 			readCount++
 		} else {
 			probeCount++
@@ -98,7 +101,7 @@ func (m *sizeModel) measureFiles(previous map[*Descriptor]bool) (newBytes, total
 }
 
 func TestMergesBoundReadsWritesAndFiles(t *testing.T) {
-	policy := MergePolicy{MaxYoungRecords: 1_000_000, TierRunCount: 16, FileBytes: 16 << 20}
+	policy := MergePolicy{MaxYoungFilterBytes: modelFilterBytes, TierRunCount: 16, FileBytes: 16 << 20}
 	random := rand.New(rand.NewPCG(1, 0))
 	for name, drawTailSize := range map[string]func() int{
 		"even tails":   func() int { return modelTailRecords },
@@ -124,12 +127,34 @@ func TestMergesBoundReadsWritesAndFiles(t *testing.T) {
 	}
 }
 
+// The filter of a tail of 1 KiB takes 20 bytes per record.
+func TestTinyTailsStayWithinTheFiltersShare(t *testing.T) {
+	m := sizeModel{t: t, policy: MergePolicy{MaxYoungFilterBytes: 2 << 10, TierRunCount: 16, FileBytes: 16 << 20}}
+	for range 2000 {
+		m.addTail(22, 1000)
+	}
+	if m.maxReadCount > MaxOldRuns {
+		t.Errorf("a lookup took up to %d reads, expected %d", m.maxReadCount, MaxOldRuns)
+	}
+}
+
+// A hot key's tails arrive at a fifth of the speed of the merges, so a hundred do while the young runs become an old one.
+func TestTailsAreMergedDuringTheMergeOfTheYoungRuns(t *testing.T) {
+	m := sizeModel{t: t, policy: MergePolicy{MaxYoungFilterBytes: 25 * modelFilterBytes, TierRunCount: 16, FileBytes: 16 << 20}}
+	for range 3000 {
+		m.addTail(modelTailRecords, 5)
+	}
+	if m.maxProbeCount > 80 {
+		t.Errorf("a lookup took up to %d probes, expected 80", m.maxProbeCount)
+	}
+}
+
 func TestLowerFilterShareReducesTheOldRuns(t *testing.T) {
-	m := sizeModel{t: t, policy: MergePolicy{MaxYoungRecords: 100_000_000, TierRunCount: 16, FileBytes: 16 << 20}}
+	m := sizeModel{t: t, policy: MergePolicy{MaxYoungFilterBytes: 100 * modelFilterBytes, TierRunCount: 16, FileBytes: 16 << 20}}
 	for range 1000 {
 		m.addTail(modelTailRecords, 100)
 	}
-	m.policy.MaxYoungRecords = modelTailRecords / 2
+	m.policy.MaxYoungFilterBytes = modelTailRecords
 	m.addTail(modelTailRecords, 100_000)
 	if len(m.catalog.runs) > settledOldRuns {
 		t.Errorf("the catalog has %d runs, expected at most %d", len(m.catalog.runs), settledOldRuns)
@@ -153,7 +178,7 @@ func BenchmarkMergePolicy(b *testing.B) {
 	} {
 		for _, tierRunCount := range []int{8, 16, 32} {
 			b.Run(fmt.Sprintf("%s/young-%dM/tier-%d", load.name, load.youngMillionsOfKeys, tierRunCount), func(b *testing.B) {
-				m := sizeModel{t: b, policy: MergePolicy{load.youngMillionsOfKeys * 1_000_000, tierRunCount, 16 << 20}}
+				m := sizeModel{t: b, policy: MergePolicy{int64(load.youngMillionsOfKeys) * modelFilterBytes, tierRunCount, 16 << 20}}
 				var backupBytes, excessBytes int64
 				var files map[*Descriptor]bool
 				for day := 1; day <= load.dayCount; day++ {

@@ -79,13 +79,20 @@ func (r *run) findMaxTime() (maxTime Time) {
 	return maxTime
 }
 
+// runSize describes all files of a run.
+type runSize struct{ recordCount, fileBytes, filterBytes float64 }
+
 // estimateSize extrapolates from the first file to all hashes. So it takes constant time, and a source keeps its
 // size while a merge consumes it.
-func (r *run) estimateSize() (recordCount, fileBytes float64) {
+func (r *run) estimateSize() runSize {
 	if len(r.files) == 0 {
-		return 0, 0
+		return runSize{}
 	}
 	first := r.files[0]
 	share := first.Hashes.getShare()
-	return float64(first.RecordCount) / share, float64(first.GetFileBytes()) / share
+	return runSize{
+		recordCount: float64(first.RecordCount) / share,
+		fileBytes:   float64(first.GetFileBytes()) / share,
+		filterBytes: float64(first.BoundFilterBytes()) / share,
+	}
 }

@@ -9,6 +9,21 @@ import (
 // MaxImportRuns bounds the runs that a shard records. Their IDs fit into one RestoreImports step.
 const MaxImportRuns = 4096
 
+// MaxTrackedDeletions bounds the tombstones that a shard adds for keys that no Import has named, from one TrackingBegins to the next.
+const MaxTrackedDeletions = 1 << 16
+
+// DeletionTracking says whether a shard leaves a tombstone for every deleted key during a run. Its numeric values are a stored format.
+type DeletionTracking uint8
+
+const (
+	// TrackingUnused begins a run that creates no key which may have been deleted.
+	TrackingUnused DeletionTracking = iota
+	// TrackingBegins begins a run whose rows have AbsentCreated.
+	TrackingBegins
+	// TrackingEnds begins no run, but ends the tracking for the current one, all of whose rows have been answered.
+	TrackingEnds
+)
+
 // ImportRunID identifies the rows of a file, together with what a run may undo.
 type ImportRunID uint64
 
@@ -20,12 +35,14 @@ type BeginImportArguments struct {
 	IsInspection bool
 	// ExpectedStartVersion is the ImportRunState.StartVersion that an inspection returned.
 	ExpectedStartVersion uint64
+	Tracking             DeletionTracking
 }
 
 // BuildCommand returns the command that carries a.
 func (a BeginImportArguments) BuildCommand() Command {
 	value := codec.AppendBool(codec.AppendUint64(nil, uint64(a.RunID)), a.IsInspection)
-	return Command{Kind: BeginImport, Value: binary.AppendUvarint(value, a.ExpectedStartVersion)}
+	value = binary.AppendUvarint(value, a.ExpectedStartVersion)
+	return Command{Kind: BeginImport, Value: append(value, byte(a.Tracking))}
 }
 
 // GetBeginImport returns the arguments of a BeginImport, and zeros for another kind.
@@ -39,6 +56,10 @@ func decodeBeginImport(value []byte) (BeginImportArguments, error) {
 		RunID:                ImportRunID(reader.Uint64()),
 		IsInspection:         reader.Bool(),
 		ExpectedStartVersion: reader.Uvarint(),
+		Tracking:             DeletionTracking(reader.Byte()),
+	}
+	if arguments.Tracking > TrackingEnds {
+		reader.Fail()
 	}
 	return arguments, reader.Finish()
 }

@@ -19,7 +19,9 @@ type Change struct {
 	// Value is nil if the key has a balance, or is missing.
 	Value        []byte
 	Counterparty []byte
-	TimeMs       int64
+	// Legs are those of a payment with several that name Key. Counterparty is then empty unless there is only one.
+	Legs   []KeyLeg
+	TimeMs int64
 	Origin
 }
 
@@ -30,6 +32,10 @@ func (c *Change) AppendTo(dst []byte) []byte {
 	dst = binary.AppendVarint(codec.AppendBool(dst, c.HasBalance), c.Balance)
 	dst = codec.AppendBytes(codec.AppendBool(dst, c.Value != nil), c.Value)
 	dst = binary.AppendVarint(codec.AppendBytes(dst, c.Counterparty), c.TimeMs)
+	dst = append(dst, byte(len(c.Legs)))
+	for _, leg := range c.Legs {
+		dst = leg.AppendTo(dst)
+	}
 	return c.Origin.AppendTo(dst)
 }
 
@@ -50,6 +56,9 @@ func ReadChange(reader *codec.Reader) Change {
 	}
 	change.Counterparty = reader.Bytes()
 	change.TimeMs = reader.Varint()
+	for range reader.Count(MaxLegs) {
+		change.Legs = append(change.Legs, readKeyLeg(reader))
+	}
 	change.Origin = ReadOrigin(reader)
 	return change
 }

@@ -91,7 +91,7 @@ func (c *Command) NeedsCheck() bool {
 
 // NeedsCheck is Command.NeedsCheck for an encoded command. It decodes only a Transfer with a request ID.
 func NeedsCheck(encoded []byte) bool {
-	kind, flags, _ := cutHeader(encoded)
+	kind, flags, _ := readHeader(encoded)
 	if kind != Transfer || flags&FlagIdempotencyKey != 0 {
 		return flags&FlagIdempotencyKey != 0 || kind.NamesEarlierWrite()
 	}

@@ -45,19 +45,28 @@ func (a *CaptureArguments) validate() error {
 	return nil
 }
 
-// appendHoldFirstSend omits a FirstSentMs of 0, which gives a Capture or a Void its encoding of protocol version 2.
-func (c *Command) appendHoldFirstSend(dst []byte) []byte {
-	if c.FirstSentMs == 0 {
-		return dst
+// appendClosingTrailer omits a FirstSentMs of 0 unless a Scope follows, which gives a Capture or a Void its encoding of protocol version 2.
+func (c *Command) appendClosingTrailer(dst []byte) []byte {
+	switch {
+	case len(c.Scope) > 0:
+		return codec.AppendBytes(binary.AppendVarint(dst, c.FirstSentMs), []byte(c.Scope))
+	case c.FirstSentMs != 0:
+		return binary.AppendVarint(dst, c.FirstSentMs)
 	}
-	return binary.AppendVarint(dst, c.FirstSentMs)
+	return dst
 }
 
-func (c *Command) readHoldFirstSend(reader *codec.Reader) {
+func (c *Command) readClosingTrailer(reader *codec.Reader) {
+	if reader.Len() == 0 {
+		return
+	}
+	c.FirstSentMs = reader.Varint()
+	isEmpty := c.FirstSentMs == 0
 	if reader.Len() > 0 {
-		c.FirstSentMs = reader.Varint()
-		if c.FirstSentMs == 0 {
-			reader.Fail()
-		}
+		c.Scope = reader.Bytes()
+		isEmpty = len(c.Scope) == 0
+	}
+	if isEmpty {
+		reader.Fail()
 	}
 }

@@ -27,10 +27,9 @@ func (a *CreditArguments) appendTo(dst []byte) []byte {
 }
 
 func (a *CreditArguments) readFrom(reader *codec.Reader) {
-	snapshotNumber := readSnapshotNumber(reader)
-	a.Delivery = readDelivery(reader)
 	delivery := &a.Delivery
-	delivery.SnapshotNumber = snapshotNumber
+	delivery.SnapshotNumber = readSnapshotNumber(reader)
+	delivery.readFrom(reader)
 	delivery.Floor = delivery.Sequence - uint64(reader.Count(int(min(delivery.Sequence, MaxLinkTransfers-1))))
 	a.Amount = readAmount(reader)
 	if reader.Len() > 0 {

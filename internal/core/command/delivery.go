@@ -41,8 +41,15 @@ func (d Delivery) appendTo(dst []byte) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(d.Peer)), d.Sequence)
 }
 
-func readDelivery(reader *codec.Reader) Delivery {
-	return Delivery{Peer: quorum.ShardID(reader.Count(maxShardID)), Sequence: reader.Uvarint()}
+// readFrom sets the fields that appendTo wrote.
+func (d *Delivery) readFrom(reader *codec.Reader) {
+	d.Peer = quorum.ShardID(reader.Count(maxShardID))
+	d.Sequence = reader.Uvarint()
+}
+
+func readDelivery(reader *codec.Reader) (delivery Delivery) {
+	delivery.readFrom(reader)
+	return delivery
 }
 
 func readSnapshotNumber(reader *codec.Reader) uint64 { return uint64(reader.Count(math.MaxInt64)) }

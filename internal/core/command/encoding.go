@@ -52,11 +52,11 @@ func (c *Command) appendArguments(dst []byte) []byte {
 	case Resolve:
 		return c.appendResolve(dst)
 	case Transfer:
-		return c.Transfer.appendTo(dst)
+		return c.Transfer.appendTo(c.appendLegFields(dst))
 	case Capture:
-		return c.appendHoldFirstSend(c.Capture.appendTo(dst))
+		return c.appendClosingTrailer(c.Capture.appendTo(c.appendLegFields(dst)))
 	case Void:
-		return c.appendHoldFirstSend(dst)
+		return c.appendClosingTrailer(dst)
 	case Credit:
 		return c.Credit.appendTo(dst)
 	case Settle:
@@ -100,6 +100,9 @@ func (c *Command) Decode(src []byte) error {
 		c.readAnnotation(&reader)
 	}
 	c.readArguments(&reader)
+	if c.Flags&flagLegs != 0 {
+		reader.Fail()
+	}
 	return reader.Finish()
 }
 
@@ -124,12 +127,14 @@ func (c *Command) readArguments(reader *codec.Reader) {
 	case Resolve:
 		c.readResolve(reader)
 	case Transfer:
+		c.readLegFields(reader)
 		c.Transfer.readFrom(reader)
 	case Capture:
+		c.readLegFields(reader)
 		c.Capture.readFrom(reader)
-		c.readHoldFirstSend(reader)
+		c.readClosingTrailer(reader)
 	case Void:
-		c.readHoldFirstSend(reader)
+		c.readClosingTrailer(reader)
 	case Credit:
 		c.Credit.readFrom(reader)
 	case Settle:

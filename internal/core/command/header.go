@@ -13,6 +13,9 @@ type Flags uint16
 const (
 	// FlagSmallOutcome keeps the key's value out of the stored outcome of a rejected Put. The leader sets it.
 	FlagSmallOutcome Flags = 1 << 5
+	// FlagZeroMinimum means that the caller of a Transfer has passed a min_balance of 0. It shares the bit of a Put's
+	// flag, which no fingerprint covers, because protocol version 4 could not tell that minimum from none.
+	FlagZeroMinimum = FlagSmallOutcome
 	// FlagDefaultMinimum makes an Add that is no debit ignore MinBalance.
 	FlagDefaultMinimum Flags = 1 << 6
 	// FlagIdempotencyKey means that RequestID comes from SetIdempotencyKey.
@@ -30,10 +33,12 @@ const (
 	FlagAnnotated Flags = 1 << 13
 	// FlagTimed means that the leader's time ends the entry. Only AppendTimed encodes it, and Validate refuses it.
 	FlagTimed Flags = 1 << 14
+	// flagLegs announces Value and Votes before the arguments of a Transfer or a Capture. It is derived like flagFirstSent.
+	flagLegs Flags = 1 << 15
 
 	shortHeaderFlags = FlagSmallOutcome | FlagDefaultMinimum | FlagIdempotencyKey
 	// knownFlags are those that Decode accepts.
-	knownFlags = shortHeaderFlags | flagFirstSent | flagSentAt | FlagResolvedWrite | FlagChecked | FlagAnnotated | FlagTimed
+	knownFlags = shortHeaderFlags | flagFirstSent | flagSentAt | FlagResolvedWrite | FlagChecked | FlagAnnotated | FlagTimed | flagLegs
 )
 
 const (
@@ -53,43 +58,54 @@ func appendHeader(dst []byte, kind Kind, flags Flags) []byte {
 	return append(dst, byte(kind)|byte(flags))
 }
 
-// cutHeader returns the header of an encoded command and what is between its check and its time. The kind is 0 if the header is malformed.
+// SetEncodedZeroMinimum adds FlagZeroMinimum to an encoded Transfer. Both forms of the header have it in their first byte.
+func SetEncodedZeroMinimum(encoded []byte) { encoded[0] |= byte(FlagZeroMinimum) }
+
+// readHeader returns the header of an encoded command and its size, or zeros if it is malformed.
+func readHeader(encoded []byte) (kind Kind, flags Flags, size int) {
+	switch {
+	case len(encoded) == 0:
+		return 0, 0, 0
+	case encoded[0]&shortKindMask != longHeaderMark:
+		return Kind(encoded[0] & shortKindMask), Flags(encoded[0] &^ shortKindMask), 1
+	case len(encoded) < longHeaderBytes || encoded[1] < longHeaderMark && encoded[2] == 0:
+		return 0, 0, 0
+	}
+	return Kind(encoded[1]), Flags(encoded[0]&^shortKindMask) | Flags(encoded[2])<<8, longHeaderBytes
+}
+
+// cutHeader returns the header of an encoded command and what is between its check and its time. The kind is 0 if one of the three is malformed.
 func cutHeader(encoded []byte) (kind Kind, flags Flags, rest []byte) {
-	if len(encoded) == 0 {
+	kind, flags, size := readHeader(encoded)
+	if size == 0 {
 		return 0, 0, nil
 	}
-	kind = Kind(encoded[0] & shortKindMask)
-	flags = Flags(encoded[0] &^ shortKindMask)
-	if kind != longHeaderMark {
-		return kind, flags, encoded[1:]
+	rest = encoded[size:]
+	if flags&FlagChecked != 0 {
+		reader := codec.NewReader(rest)
+		if ReadCheck(&reader).LastTail == 0 || reader.Err() != nil {
+			return 0, 0, nil
+		}
+		rest = rest[len(rest)-reader.Len():]
 	}
-	if len(encoded) < longHeaderBytes || encoded[1] < longHeaderMark && encoded[2] == 0 {
-		return 0, 0, nil
-	}
-	flags |= Flags(encoded[2]) << 8
-	reader := codec.NewReader(encoded[longHeaderBytes:])
-	if flags&FlagChecked != 0 && ReadCheck(&reader).LastTail == 0 || reader.Err() != nil {
-		return 0, 0, nil
-	}
-	rest = encoded[len(encoded)-reader.Len():]
 	if flags&FlagTimed != 0 {
 		if len(rest) < timeBytes {
 			return 0, 0, nil
 		}
 		rest = rest[:len(rest)-timeBytes]
 	}
-	return Kind(encoded[1]), flags, rest
+	return kind, flags, rest
 }
 
 // PeekKind returns the kind of an encoded command, or 0 if it has no header.
 func PeekKind(encoded []byte) Kind {
-	kind, _, _ := cutHeader(encoded)
+	kind, _, _ := readHeader(encoded)
 	return kind
 }
 
 // PeekFlags returns the flags of an encoded command.
 func PeekFlags(encoded []byte) Flags {
-	_, flags, _ := cutHeader(encoded)
+	_, flags, _ := readHeader(encoded)
 	return flags
 }
 

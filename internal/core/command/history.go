@@ -17,7 +17,7 @@ var errTimedByCaller = errors.New("the command has a time, which only a shard's 
 // AppendTimed appends the encoded command with the time unixMs, which replaces any that it has.
 // It needs protocol version 5, and follows AppendChecked, which removes the time.
 func AppendTimed(dst, encoded []byte, unixMs int64) []byte {
-	kind, flags, _ := cutHeader(encoded)
+	kind, flags, _ := readHeader(encoded)
 	rest := encoded[1:]
 	if needsLongHeader(kind, flags) {
 		rest = encoded[longHeaderBytes:]

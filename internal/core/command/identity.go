@@ -81,6 +81,9 @@ func (c *Command) getHeaderFlags() Flags {
 	if len(c.Metadata) > 0 {
 		flags |= FlagAnnotated
 	}
+	if c.hasLegFields() {
+		flags |= flagLegs
+	}
 	return flags
 }
 

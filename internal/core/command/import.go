@@ -1,7 +1,10 @@
 package command
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
+	"fmt"
 
 	"bunting.example/wqkv/internal/base/codec"
 )
@@ -12,12 +15,16 @@ type ImportArguments struct {
 	Overwrite bool
 	// Create also recreates a key that was deleted after an earlier Import named it.
 	Create bool
+	// IsAccount means that Command.Value is an Account without amounts besides its balance. Only a missing key becomes it. It needs an Absent policy.
+	IsAccount bool
 	// BackupID identifies the backup that the key is restored from. It is 0 for the row of an import.
 	BackupID uint64
 	// Absent applies to a missing key without a tombstone, unless Create is set.
 	Absent AbsentPolicy
 	// MaxVersion, unless it is 0, limits Overwrite to a key that has at most this version. It needs an Absent policy.
 	MaxVersion uint64
+	// TrackedStartVersion is the start version of the run that AbsentCreated refers to, and 0 under another policy.
+	TrackedStartVersion uint64
 }
 
 // AbsentPolicy says what an Import does with a missing key that may have been deleted without a tombstone.
@@ -30,7 +37,7 @@ const (
 	AbsentUnspecified AbsentPolicy = iota
 	// AbsentRefused gives ReasonPossiblyDeleted.
 	AbsentRefused
-	// AbsentCreated creates the key.
+	// AbsentCreated creates the key if the shard tracks deletions for the run with TrackedStartVersion, and otherwise equals AbsentRefused.
 	AbsentCreated
 )
 
@@ -62,7 +69,14 @@ func (a *ImportArguments) appendTrailer(dst []byte) []byte {
 	if a.Absent == AbsentUnspecified {
 		return dst
 	}
-	return binary.AppendUvarint(append(dst, byte(a.Absent)), a.MaxVersion)
+	dst = binary.AppendUvarint(append(dst, byte(a.Absent)), a.MaxVersion)
+	if a.Absent == AbsentCreated {
+		dst = binary.AppendUvarint(dst, a.TrackedStartVersion)
+	}
+	if a.IsAccount {
+		dst = append(dst, 1)
+	}
+	return dst
 }
 
 func (a *ImportArguments) readTrailer(reader *codec.Reader) {
@@ -71,7 +85,42 @@ func (a *ImportArguments) readTrailer(reader *codec.Reader) {
 	}
 	a.Absent = AbsentPolicy(reader.Byte())
 	a.MaxVersion = reader.Uvarint()
-	if a.Absent != AbsentRefused && a.Absent != AbsentCreated {
+	if a.Absent == AbsentCreated {
+		a.TrackedStartVersion = reader.Uvarint()
+	} else if a.Absent != AbsentRefused {
 		reader.Fail()
 	}
+	if reader.Len() > 0 {
+		a.IsAccount = reader.Bool()
+		if !a.IsAccount {
+			reader.Fail()
+		}
+	}
+}
+
+// DecodeImportedAccount parses the Value of an Import with IsAccount.
+func DecodeImportedAccount(value []byte) (Account, error) {
+	reader := codec.NewReader(value)
+	account := ReadAccount(&reader)
+	if account != (Account{Asset: account.Asset, Rules: account.Rules, Balance: account.Balance}) {
+		reader.Fail()
+	}
+	if err := cmp.Or(reader.Finish(), ValidateAsset(account.Asset), account.Rules.CheckBounds()); err != nil {
+		return Account{}, err
+	}
+	if account.Rules.Closed && account.Balance != 0 {
+		return Account{}, fmt.Errorf("the account is closed and has the balance %d; expected 0", account.Balance)
+	}
+	return account, nil
+}
+
+func (a *ImportArguments) validate(value []byte) error {
+	if !a.IsAccount {
+		return nil
+	}
+	if a.Absent == AbsentUnspecified || a.BackupID != 0 {
+		return errors.New("an account can be imported only at protocol version 5, and not by a restore")
+	}
+	_, err := DecodeImportedAccount(value)
+	return err
 }

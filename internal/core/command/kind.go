@@ -59,6 +59,18 @@ const (
 	ResetLinks Kind = 23
 	// SetSecret adds the range of key hashes, with its secret, in Value.
 	SetSecret Kind = 24
+	// Prepare makes Key accept or reject its part of a payment. The leader of the first key's shard sends it.
+	Prepare Kind = 25
+	// Finish ends what a Prepare has accepted.
+	Finish Kind = 26
+	// Inquire asks the shard of a payment's first key whether an attempt can still have an effect.
+	Inquire Kind = 27
+	// CreateAccount gives Key an asset and rules.
+	CreateAccount Kind = 28
+	// UpdateAccount changes the rules of Key.
+	UpdateAccount Kind = 29
+	// SettleDecisions drops the decisions of payments that all their keys have finished.
+	SettleDecisions Kind = 30
 	// SetVersion converts the shard's state to a protocol version, whose rules apply to all later entries.
 	SetVersion Kind = 32
 	// BeginImport records the shard's version at the start of an import that can undo writes.
@@ -81,6 +93,12 @@ const (
 	ListChanges Kind = 102
 	// Lookup reads the state of the write with an identity.
 	Lookup Kind = 103
+	// GetAccount reads the rules and the amounts of Key.
+	GetAccount Kind = 104
+	// ListHolds reads one page of the open holds of Key.
+	ListHolds Kind = 105
+	// SetDefaultAsset sets the shard's default_asset to Value, once.
+	SetDefaultAsset Kind = 106
 )
 
 // kindProperties is a set of the facts that the methods of Kind report.
@@ -107,6 +125,8 @@ const (
 	// hasLengthPrefix means that the encoded arguments are stored with their length. Command.Decode accepts any
 	// such bytes, since logged entries of these kinds have always replayed that way.
 	hasLengthPrefix
+	// needsLedger marks the entries that only concern accounts or payments with Votes.
+	needsLedger
 )
 
 // kindInfo is one row of kinds.
@@ -142,6 +162,27 @@ var kinds = [...]kindInfo{
 	Refund:   {name: "refund", properties: isLeaderOnly, decode: adaptDecoder(decodeRefund)},
 	Release:  {name: "release", properties: isLeaderOnly | hasLengthPrefix},
 	Suspend:  {name: "suspend", properties: isLeaderOnly | preservesSnapshot | hasLengthPrefix},
+
+	Prepare: {name: "prepare", properties: needsLedger | isSettling | needsValidKey | preservesSnapshot | hasLengthPrefix, minVersion: protocol.Version5},
+	Finish:  {name: "finish", properties: needsLedger | isSettling | needsValidKey | hasLengthPrefix, minVersion: protocol.Version5},
+	Inquire: {name: "inquire", properties: needsLedger | isSettling | isShardWide | preservesSnapshot | hasLengthPrefix, minVersion: protocol.Version5},
+	SettleDecisions: {
+		name: "settle_decisions", properties: needsLedger | isLeaderOnly | preservesSnapshot | hasLengthPrefix, minVersion: protocol.Version5,
+	},
+	SetDefaultAsset: {name: "set_default_asset", properties: needsLedger | isLeaderOnly | hasLengthPrefix, minVersion: protocol.Version5},
+	CreateAccount: {
+		name: "create_account", properties: needsLedger | isWrite | isResolvable | hasLengthPrefix, minVersion: protocol.Version5,
+		validate: validateCreateAccount,
+	},
+	UpdateAccount: {
+		name: "update_account", properties: needsLedger | isWrite | isResolvable | hasLengthPrefix, minVersion: protocol.Version5,
+		validate: validateUpdateAccount,
+	},
+	GetAccount: {name: "get_account", properties: isRead | needsValidKey, minVersion: protocol.Version5, decode: checkNoArguments},
+	ListHolds: {
+		name: "list_holds", properties: isRead | needsValidKey, minVersion: protocol.Version5,
+		decode: adaptDecoder(decodeListHolds), validate: validateListHolds,
+	},
 
 	Expire:    {name: "expire", properties: isLeaderOnly | preservesSnapshot, decode: adaptDecoder(decodeExpire)},
 	Advance:   {name: "advance", properties: isLeaderOnly | preservesSnapshot, decode: adaptDecoder(decodeAdvance)},
@@ -264,6 +305,9 @@ func (k Kind) HasOwnIdentity() bool {
 
 // IsClosing reports whether k closes a hold at a client's request.
 func (k Kind) IsClosing() bool { return k.hasAny(isClosing) }
+
+// IsPaymentStep reports whether k passes between the shards of a payment with Votes.
+func (k Kind) IsPaymentStep() bool { return k == Prepare || k == Finish || k == Inquire }
 
 // IsSettling reports whether k finishes earlier work, so that refusing it under overload would save nothing.
 func (k Kind) IsSettling() bool { return k.hasAny(isSettling) }

@@ -77,6 +77,8 @@ type LookupAnswer struct {
 	State WriteState
 	// Reason is that of a rejection, or of the refusal by which a Capture's destination has voided a hold.
 	Reason Reason
+	// FailedLeg accompanies Reason.
+	FailedLeg FailedLeg
 	// Version and Balance are those of the write's first outcome, and 0 unless it has one.
 	Version uint64
 	Balance int64
@@ -86,14 +88,19 @@ type LookupAnswer struct {
 
 // BuildResult returns the result that carries a. Its status is OK in every state.
 func (a LookupAnswer) BuildResult() Result {
-	return Result{Value: []byte{byte(a.State)}, Reason: a.Reason, Version: a.Version, Balance: a.Balance, ExpiresAtMs: a.ExpiresAtMs}
+	return Result{Value: []byte{byte(a.State), byte(a.FailedLeg)}, Reason: a.Reason, Version: a.Version, Balance: a.Balance, ExpiresAtMs: a.ExpiresAtMs}
 }
 
 // GetLookupAnswer undoes LookupAnswer.BuildResult.
 func (r *Result) GetLookupAnswer() LookupAnswer {
 	reader := codec.NewReader(r.Value)
 	state := WriteState(reader.Byte())
-	return LookupAnswer{State: state, Reason: r.Reason, Version: r.Version, Balance: r.Balance, ExpiresAtMs: r.ExpiresAtMs}
+	return LookupAnswer{State: state, FailedLeg: FailedLeg(reader.Byte()), Reason: r.Reason, Version: r.Version, Balance: r.Balance, ExpiresAtMs: r.ExpiresAtMs}
+}
+
+// IsRefunded is as in Result.
+func (a LookupAnswer) IsRefunded() bool {
+	return a.State == StateRejected && a.FailedLeg.isRefund(a.Reason)
 }
 
 // FormatReason returns the API's name of Reason, or "" if there is none.

@@ -126,7 +126,7 @@ func (c *Command) CheckAnnotation() error {
 }
 
 func (c *Command) validateAnnotation() error {
-	if len(c.Metadata) > 0 && !c.Kind.IsWrite() {
+	if len(c.Metadata) > 0 && (!c.Kind.IsWrite() || c.Kind == CreateAccount || c.Kind == UpdateAccount) {
 		return fmt.Errorf("%s takes no metadata", c.Kind)
 	}
 	if err := c.CheckAnnotation(); err != nil {
@@ -136,6 +136,11 @@ func (c *Command) validateAnnotation() error {
 		return errors.New("metadata is not valid UTF-8")
 	}
 	return nil
+}
+
+// ValidateMetadata returns the error that a write with metadata would get.
+func ValidateMetadata(metadata []byte) error {
+	return (&Command{Kind: Put, Metadata: metadata}).validateAnnotation()
 }
 
 // SetCreditOrigin gives a Credit the source key of its transfer and the encoded Origin. It needs protocol version 5.

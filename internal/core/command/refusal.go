@@ -64,6 +64,13 @@ const (
 	RefusalCursorExpired Refusal = 103
 )
 
+const (
+	// RefusalBalanceReserved means that a change fits the rules of an account, but not together with its payments in progress.
+	RefusalBalanceReserved Refusal = 104
+	// RefusalVotesMissing answers an entry that needs the Votes of other keys. The leader collects them.
+	RefusalVotesMissing Refusal = 105
+)
+
 var refusalNames = []string{
 	"none", "queue_full", "overload", "disk_behind", "replica_behind", "resource_limit", "no_quorum", "leader_changed",
 	"recovery_blocked", "not_initialized", "restoring", "upgrade_incomplete", "clock_skew", "transit_limit",
@@ -72,6 +79,8 @@ var refusalNames = []string{
 	RefusalArchiveUnreadable: "archive_unreadable",
 	RefusalArchiveTimeout:    "archive_timeout",
 	RefusalStaleCheck:        "stale_check",
+	RefusalBalanceReserved:   "balance_reserved",
+	RefusalVotesMissing:      "votes_missing",
 	RefusalHistoryOff:        "history_off",
 	RefusalCursorExpired:     "cursor_expired",
 }

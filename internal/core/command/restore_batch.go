@@ -8,25 +8,35 @@ package command
 
 import (
 	"encoding/binary"
-	"math"
 
 	"github.com/zeebo/xxh3"
 
 	"bunting.example/wqkv/internal/base/codec"
 )
 
-// maxRestoreExcessBytes lets a batch have one change with a value of the largest size, its keys, identity and metadata.
-const maxRestoreExcessBytes = 4 << 10
+// maxRestoreExcessBytes lets a batch have one change with a value of the largest size, its key, legs, identity and metadata.
+const maxRestoreExcessBytes = 4<<10 + MaxKeyLegsBytes
 
 // MaxRestoreBatchBytes is the largest RestoreBatch.Records of several records.
-const MaxRestoreBatchBytes = MaxValueBytes - binary.MaxVarintLen16 - 8
+const MaxRestoreBatchBytes = MaxValueBytes - maxRestoreStreamBytes - 8
+
+// RestoreStream numbers the streams of a restore, which has two for each old shard.
+type RestoreStream uint32
+
+// maxRestoreStreamBytes bounds the uvarint of a RestoreStream.
+const maxRestoreStreamBytes = 3
+
+// ReadRestoreStream reads a uvarint.
+func ReadRestoreStream(reader *codec.Reader) RestoreStream {
+	return RestoreStream(reader.Count(1<<(7*maxRestoreStreamBytes) - 1))
+}
 
 // RestoreCursor identifies the batches of a stream so far. It is 0 before the first.
 type RestoreCursor uint64
 
 // RestoreBatch is the Records of a RestoreChainedRecords step.
 type RestoreBatch struct {
-	Stream uint16
+	Stream RestoreStream
 	// Previous is the cursor after the batch before this one.
 	Previous RestoreCursor
 	// Records are kv.Records, back to back.
@@ -46,7 +56,7 @@ func (b RestoreBatch) AppendTo(dst []byte) []byte {
 // DecodeRestoreBatch parses what RestoreBatch.AppendTo wrote. Records aliases encoded.
 func DecodeRestoreBatch(encoded []byte) (RestoreBatch, error) {
 	reader := codec.NewReader(encoded)
-	batch := RestoreBatch{Stream: uint16(reader.Count(math.MaxUint16)), Previous: RestoreCursor(reader.Uint64())}
+	batch := RestoreBatch{Stream: ReadRestoreStream(&reader), Previous: RestoreCursor(reader.Uint64())}
 	batch.Records = reader.Take(reader.Len())
 	return batch, reader.Finish()
 }

@@ -78,10 +78,31 @@ const (
 	ReasonExpired
 )
 
+// These reasons concern accounts, and need protocol version 5.
+const (
+	// ReasonAssetMismatch rejects a leg whose two keys have different assets.
+	ReasonAssetMismatch Reason = iota + 104
+	ReasonDebitsBlocked
+	ReasonAccountClosed
+	// ReasonNotAnAccount rejects a plain key as a further payer, or as the key of an account's command.
+	ReasonNotAnAccount
+	// ReasonIsAccount rejects a write that would pass an account's rules.
+	ReasonIsAccount
+	// ReasonNotEmpty rejects the closing of an account that has money or postings, and a change of asset of a key that has holds.
+	ReasonNotEmpty
+	ReasonDestinationCreditsBlocked
+	ReasonDestinationAccountClosed
+	ReasonDestinationAboveMaxBalance
+	// ReasonReserved answers a Prepare that fits only without the key's other postings. It is never stored, and reaches no client.
+	ReasonReserved
+)
+
 var reasonNames = []string{
 	"none", "version_mismatch", "not_found", "below_min_balance", "above_max_balance", "overflow", "not_a_number",
 	"canceled", "destination_not_found", "destination_not_a_number", "destination_overflow",
 	"hold_not_found", "hold_expired", "hold_voided", "hold_captured", "amount_exceeds_hold", "pending", "expired",
+	ReasonAssetMismatch: "asset_mismatch", "debits_blocked", "account_closed", "not_an_account", "is_account", "not_empty",
+	"destination_credits_blocked", "destination_account_closed", "destination_above_max_balance", "reserved",
 }
 
 func (r Reason) String() string { return formatEnum(reasonNames, "reason", uint8(r)) }
@@ -119,7 +140,7 @@ type Result struct {
 	// ExpiresAtMs is the wall time from which a hold cannot be captured. It answers the hold while that is open, and
 	// is otherwise 0. It needs protocol version 5.
 	ExpiresAtMs int64
-	// Value is the value of a Get or a rejected Put, or the encoded page of a Scan.
+	// Value is the value of a Get or a rejected Put, the encoded page of a Scan, or what GetFailedLegIndex reads.
 	Value []byte
 	// Message describes an error status.
 	Message string

@@ -34,3 +34,16 @@ func (a *ScanArguments) validate() error {
 	}
 	return nil
 }
+
+// probePrefix is no UTF-8, so no key starts with it.
+const probePrefix = "\xff"
+
+// BuildProbe returns a read that every replica of every shard answers, and that returns nothing. Unlike a Get it needs no key of the shard.
+func BuildProbe() *Command {
+	return &Command{Kind: Scan, Key: []byte(probePrefix), Scan: ScanArguments{Cursor: math.MaxUint64, Limit: 1}}
+}
+
+// IsProbe reports whether c is the result of BuildProbe, which needs no permission.
+func (c *Command) IsProbe() bool {
+	return c.Kind == Scan && string(c.Key) == probePrefix && c.Scan.Cursor == math.MaxUint64
+}

@@ -25,6 +25,9 @@ func (c *Command) Validate(maxValueBytes int) error {
 	if c.Flags&FlagTimed != 0 {
 		return errTimedByCaller
 	}
+	if len(c.Votes) > 0 {
+		return errVotesByCaller
+	}
 	if c.HasResolvedWrite() {
 		write := c.GetResolvedWrite()
 		return write.Validate(maxValueBytes)
@@ -39,6 +42,9 @@ func (c *Command) Validate(maxValueBytes int) error {
 		return err
 	}
 	if err := c.validateAnnotation(); err != nil {
+		return err
+	}
+	if err := c.Scope.validate(); err != nil {
 		return err
 	}
 	if c.Kind.IsWrite() {
@@ -78,11 +84,19 @@ func (c *Command) validateArguments(maxValueBytes int) error {
 		return c.Scan.validate()
 	case Put, Delete:
 		return c.Condition.validate()
+	case Import:
+		return c.Import.validate(c.Value)
 	case Add:
 		return c.Add.validate(c.Flags)
 	case Transfer:
-		return c.Transfer.validate(c.Key)
+		if err := c.Transfer.validate(c.Key); err != nil || len(c.Value) == 0 {
+			return err
+		}
+		return c.CheckLegs()
 	case Capture:
+		if len(c.Value) > 0 {
+			return c.checkLegAmounts()
+		}
 		return c.Capture.validate()
 	}
 	validate := c.Kind.getInfo().validate

@@ -1,10 +1,13 @@
 package engine
 
 import (
+	"math"
+
 	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/planner"
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/shard"
 )
 
 func (e *Engine) startRequest(request *Request) {
@@ -33,7 +36,11 @@ func (e *Engine) startRequest(request *Request) {
 		defer command.SetEncodedFlags(body, flags)
 	}
 	target.Submit(ticket, request.KeyHash, body)
-	e.markDirty(target)
+	if kind.IsRead() && kind != command.Turn {
+		e.noteRead(target)
+	} else {
+		e.markDirty(target)
+	}
 }
 
 func (e *Engine) redirectToMembers(ticket Ticket, id quorum.ShardID, removed *hostedShard) {
@@ -64,17 +71,18 @@ func (e *Engine) checkAdmission(target *hostedShard, kind command.Kind, body []b
 	case target.IsDiskBehind() && target.IsLeader():
 		*refusal = buildExhausted(command.RefusalDiskBehind, "the node is overloaded: its disk is behind")
 	default:
-		return kind == command.Credit || e.checkIdentityTime(kind, body, refusal)
+		return kind == command.Credit || kind.IsPaymentStep() || e.checkIdentityTime(kind, body, refusal)
 	}
 	return false
 }
 
 // hasPendingShare applies the node's limits on unanswered requests.
 func (e *Engine) hasPendingShare(target *hostedShard, kind command.Kind) bool {
-	var requestCount, sizeBytes int
+	var weight, sizeBytes int
 	if !kind.IsSettling() { // the shard's pending requests may be transfers that wait for this one
-		requestCount, sizeBytes = target.CountPending()
+		weight, sizeBytes = target.MeasurePending()
 	}
-	return admission.HasShare(requestCount, e.env.PendingRequests, e.options.MaxPendingRequests) &&
+	maxWeight := min(e.options.MaxPendingRequests, math.MaxInt32) * shard.RequestWeight
+	return admission.HasShare(weight, e.env.PendingWeight, maxWeight) &&
 		admission.HasShare(sizeBytes, e.env.PendingBytes, e.options.MaxPendingBytes)
 }

@@ -9,6 +9,7 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/shard"
 	"bunting.example/wqkv/internal/testsupport/scripted"
 )
 
@@ -108,6 +109,23 @@ func TestShardThatFillsAdmissionLimitBlocksNoOtherShard(t *testing.T) {
 	other := c.SubmitToShard(1, quorum.SystemShard, c.BuildPut("within the reserve"))
 	c.ExpectStatus(c.SubmitToShard(1, quorum.SystemShard, c.BuildPut("over the reserve")), command.StatusExhausted)
 	c.ExpectStatus(other, command.StatusOK)
+}
+
+func TestWaitingGetsCountLessTowardAdmissionLimit(t *testing.T) {
+	t.Parallel()
+	const maxPendingRequests = 2
+	c := startCluster(t, func(options *engine.Options) { options.MaxPendingRequests = maxPendingRequests })
+	c.Put(1, "stored")
+	for range 2 {
+		var admitted []*scripted.Request
+		for range maxPendingRequests * shard.RequestWeight {
+			admitted = append(admitted, c.Submit(1, scripted.BuildGet()))
+		}
+		c.ExpectStatus(c.Submit(1, scripted.BuildGet()), command.StatusExhausted)
+		for _, read := range admitted {
+			c.ExpectStatus(read, command.StatusOK)
+		}
+	}
 }
 
 func TestFailedRequestsReleaseTheirAdmission(t *testing.T) {

@@ -42,6 +42,10 @@ func (h *archiveHost) StartArchiveJob(job *filesync.Job) { h.host.StartArchiveJo
 
 func (h *archiveHost) FetchArchiveFile(fetch *filesync.Fetch) { h.host.FetchArchiveFile(fetch) }
 
+func (h *archiveHost) OfferFilter(name archive.Name, filter archive.Filter) {
+	h.env.Lookups.OfferFilter(name, filter)
+}
+
 func (h *archiveHost) GetBootID(node quorum.NodeID) uint64 {
 	if node == h.self {
 		return h.bootID

@@ -21,12 +21,15 @@ import (
 // benchmarkNode is an engine with no network and no disk. The embedded Host is nil: a healthy run calls only the methods below.
 type benchmarkNode struct {
 	engine.Host
-	cluster    *benchmarkCluster
-	id         quorum.NodeID
-	engine     *engine.Engine
-	frames     []frame
-	frameBytes []byte
-	isFlushing bool
+	cluster       *benchmarkCluster
+	id            quorum.NodeID
+	engine        *engine.Engine
+	frames        []frame
+	frameBytes    []byte
+	requests      []engine.Request
+	bodies        []byte
+	creditResults []engine.CreditResult
+	isFlushing    bool
 }
 
 type benchmarkCluster struct {
@@ -35,6 +38,9 @@ type benchmarkCluster struct {
 	clusterMap *placement.Map
 	nodes      []*benchmarkNode
 	jobs       []*shard.ApplyJob
+	// credits is a ring of the latest credits.
+	credits     []benchmarkCredit
+	creditCount int
 }
 
 func (c *benchmarkCluster) findNode(id quorum.NodeID) *benchmarkNode {
@@ -47,9 +53,12 @@ func (n *benchmarkNode) SendFrame(to quorum.NodeID, data []byte) {
 	receiver.frames = append(receiver.frames, frame{from: n.id, data: receiver.frameBytes[len(receiver.frameBytes)-len(data):]})
 }
 
-func (n *benchmarkNode) Respond(_ engine.Ticket, result *command.Result) {
+func (n *benchmarkNode) Respond(ticket engine.Ticket, result *command.Result) {
 	if !result.Status.IsDefinite() {
 		n.cluster.b.Fatalf("a request ended as %v: %s", result.Status, result.Message)
+	}
+	if ticket >= firstCreditTicket {
+		n.cluster.answerCredit(ticket, result)
 	}
 }
 
@@ -66,7 +75,7 @@ func (c *benchmarkCluster) getTime() engine.Time {
 	return engine.Time{Monotonic: c.now, UnixMs: 1_800_000_000_000 + c.now.Milliseconds()}
 }
 
-func startBenchmarkCluster(b *testing.B) *benchmarkCluster {
+func startBenchmarkCluster(b *testing.B, shardCount int) *benchmarkCluster {
 	c, described := &benchmarkCluster{b: b, now: time.Second}, make([]placement.Node, 7)
 	options := engine.DefaultOptions()
 	options.MinLogBytes = 1 << 50
@@ -85,7 +94,7 @@ func startBenchmarkCluster(b *testing.B) *benchmarkCluster {
 		c.nodes = append(c.nodes, n)
 	}
 	var err error
-	if c.clusterMap, err = placement.NewMap(placement.Config{ClusterID: 1, ClusterName: "test", ShardCount: 128}, described); err != nil {
+	if c.clusterMap, err = placement.NewMap(placement.Config{ClusterID: 1, ClusterName: "test", ShardCount: shardCount, Settings: placement.Settings{HistoryRetention: time.Hour}}, described); err != nil {
 		b.Fatal(err)
 	}
 	for _, n := range c.nodes {
@@ -112,38 +121,48 @@ func (c *benchmarkCluster) runIterations() {
 			}
 		}
 		n.frames, n.frameBytes = n.frames[:0], n.frameBytes[:0]
+		n.engine.CompleteCredits(n.creditResults)
+		n.creditResults = n.creditResults[:0]
+		n.submitRequests()
 		n.engine.Flush()
 	}
+}
+
+func (n *benchmarkNode) submitRequests() {
+	for group := range slices.Chunk(n.requests, engine.PrefetchGroupSize) {
+		for _, request := range group {
+			n.engine.PrefetchRequest(request.Shard, command.PeekKind(request.Body).IsRead())
+		}
+		for _, request := range group {
+			n.engine.Submit(request)
+		}
+	}
+	n.requests, n.bodies = n.requests[:0], n.bodies[:0]
 }
 
 // BenchmarkEventLoops measures the engine's share of a saturated cluster's event loops, summed over
 // seven nodes: four reads to one Add, 2,000 per iteration. Apply jobs run on another thread in a node, and are reported apart.
 func BenchmarkEventLoops(b *testing.B) {
+	for _, shardCount := range []int{14, 128, 1024} {
+		b.Run(fmt.Sprint("shards=", shardCount), func(b *testing.B) { measureEventLoops(b, startBenchmarkCluster(b, shardCount)) })
+	}
+}
+
+func measureEventLoops(b *testing.B, c *benchmarkCluster) {
 	const operationsPerIteration, keyCount = 2000, 100_000
-	c, random := startBenchmarkCluster(b), rand.New(rand.NewPCG(1, 2))
-	var key, body []byte
+	random := rand.New(rand.NewPCG(1, 2))
+	var key []byte
 	var jobDuration time.Duration
-	b.ResetTimer()
-	for index := range b.N {
+	for index := 0; b.Loop(); index++ {
 		key = strconv.AppendInt(append(key[:0], "account/"...), random.Int64N(keyCount), 10)
 		request := command.Command{Kind: command.Get, Key: key}
 		if index%5 == 0 {
 			request.Kind, request.Add.Create, request.Add.Delta, request.Add.MaxBalance = command.Add, true, 1, command.NoMaxBalance
 			request.RequestID = command.BuildRequestID(c.getTime().UnixMs, 0, uint64(index))
 		}
-		body = request.AppendTo(body[:0])
-		keyHash := command.HashKey(key)
-		id := c.clusterMap.FindShard(keyHash)
-		c.findNode(c.clusterMap.Shards[id].Members[0]).engine.Submit(engine.Request{Ticket: 1, Shard: id, KeyHash: keyHash, Body: body})
+		c.queueRequest(1, &request)
 		if index%operationsPerIteration == 0 {
-			c.runIterations()
-			b.StopTimer()
-			startedAt := time.Now()
-			for _, job := range c.jobs {
-				job.Run()
-			}
-			c.jobs, jobDuration = c.jobs[:0], jobDuration+time.Since(startedAt)
-			b.StartTimer()
+			jobDuration += c.runIterationsAndJobs()
 		}
 	}
 	b.ReportMetric(float64(jobDuration)/float64(b.N), "job-ns/op")

@@ -15,6 +15,8 @@ const (
 	checkpointRetryDelay = time.Second
 	// limitedLogDivisor shortens the log of a node at a resource limit.
 	limitedLogDivisor = 8
+	// maxTailLogFactor times MinLogBytes bounds what the archive's tails add to the log, and so to a restart.
+	maxTailLogFactor = 2
 	// scannedShardsPerTick spaces the scans for the oldest shard, unless the last one began a checkpoint.
 	scannedShardsPerTick = 256
 	// The checkpoint of a small shard takes two flushes and no bandwidth, so several of those may run at once.
@@ -109,7 +111,9 @@ func (e *Engine) startCheckpoint() (hasBegun bool) {
 	if oldest == nil || e.now.Monotonic < e.log.checkpointRetryAt {
 		return false
 	}
-	limit, logBytes := max(e.options.MinLogBytes, stateBytes/2), e.log.countBytes()
+	// Each round of checkpoints rewrites the tails, whose records are about to be written as files anyway.
+	limit := max(e.options.MinLogBytes, stateBytes/2+min(e.env.Files.GetTailBytes(), maxTailLogFactor*e.options.MinLogBytes))
+	logBytes := e.log.countBytes()
 	if e.resourceLimit != "" {
 		limit /= limitedLogDivisor
 	}

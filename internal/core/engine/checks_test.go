@@ -439,8 +439,12 @@ func TestLeaderStopsWaitingForItsStalledDisk(t *testing.T) {
 func TestLeaderWithStalledDiskFetchesNewFilters(t *testing.T) {
 	t.Parallel()
 	c := startCheckCluster(t)
-	c.stallReads(1)
+	c.stallReads(1, 2)
 	c.archiveIncrement("old")
+	// A follower gets no filter with its copy of the file, and may lead next.
+	if status := c.getLookups(2); status.FilterBytes == 0 {
+		t.Fatalf("the follower has %+v, expected the filter", status)
+	}
 	c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement("new")), command.StatusOK)
 	if status := c.getLookups(1); status.Searches != 0 {
 		t.Fatalf("the leader has %+v, expected no search", status)
@@ -628,5 +632,18 @@ func TestNewWriteReadsAtMostFourFilesWithMostFiltersOnDisk(t *testing.T) {
 	}
 	if status := c.getLookups(1); maxReadCount == 0 || status.AllFilterBytes < 5*filterBytes {
 		t.Fatalf("the leader has %+v, expected most filters to be on disk", status)
+	}
+}
+
+func TestLeaderHasTheFilterOfAFileWhenItIsAdded(t *testing.T) {
+	t.Parallel()
+	c := startCheckCluster(t)
+	c.stallReads(1)
+	c.nodes[1].isFetchStalled = func(fetch *filesync.Fetch) bool { return fetch.IsFilterOnly }
+	for index := range 8 {
+		c.archiveIncrement(fmt.Sprint(index))
+	}
+	if status := c.getLookups(1); status.Searches > 0 || status.FilterBytes == 0 || status.LoadingFilterBytes > 0 {
+		t.Fatalf("the leader has %+v, expected every filter without a load of its own", status)
 	}
 }

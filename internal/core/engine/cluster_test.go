@@ -59,6 +59,7 @@ type cluster struct {
 	// observeStateCopy, if set, sees the header of every state copy.
 	observeStateCopy func(header []byte)
 	credits          []sentCredit
+	steps            []sentStep
 	lastID           uint64
 }
 

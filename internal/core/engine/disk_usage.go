@@ -7,6 +7,8 @@ type DiskUsage struct {
 	// GrowthBytes is what writes have added to the replicas since the last sample, less what deletes and expiry have freed.
 	// A replica that arrives, leaves or recovers adds nothing.
 	GrowthBytes int64
+	// HistoryBytes is the part of ArchiveBytes that has history. GrowthBytes includes the other two.
+	HistoryBytes, AddedHistoryBytes, ExpiredHistoryBytes int64
 }
 
 func (h *hostedShard) estimateDiskBytes() int64 {
@@ -18,6 +20,9 @@ func (e *Engine) SampleDiskUsage() (usage DiskUsage) {
 	for _, hosted := range e.shardList {
 		previousBytes := hosted.sampledDiskBytes
 		hosted.sampledDiskBytes = 0
+		historyGrowthBytes := hosted.GetFiles().GetHistoryBytes() - hosted.sampledHistoryBytes
+		hosted.sampledHistoryBytes += historyGrowthBytes
+		usage.HistoryBytes += hosted.sampledHistoryBytes
 		usage.ArchiveBytes += hosted.GetFiles().GetListedBytes()
 		if !hosted.IsAvailable() || hosted.IsRecovering() {
 			continue
@@ -26,6 +31,9 @@ func (e *Engine) SampleDiskUsage() (usage DiskUsage) {
 		hosted.sampledDiskBytes = hosted.estimateDiskBytes() + 1
 		if previousBytes > 0 {
 			usage.GrowthBytes += hosted.sampledDiskBytes - previousBytes
+			// A replica seldom gains a file and loses another between two samples.
+			usage.AddedHistoryBytes += max(historyGrowthBytes, 0)
+			usage.ExpiredHistoryBytes += max(-historyGrowthBytes, 0)
 		}
 	}
 	return usage

@@ -29,6 +29,7 @@ type Engine struct {
 	bootID  uint64
 	options Options
 	host    Host
+	credits CreditCarrier
 	now     Time
 	env     shard.Env
 
@@ -40,6 +41,9 @@ type Engine struct {
 	tickSet
 	peerSet
 	queue          requestQueue
+	prefetcher     shardPrefetcher
+	rounds         readRounds
+	largeWrites    largeWrites
 	log            logState
 	witnesses      witnessState
 	stateCopySends stateCopySendSet
@@ -64,8 +68,9 @@ type Engine struct {
 
 // New returns an engine whose replicas are all recovering.
 func New(config Config, host Host, restored *Restored, now Time) *Engine {
-	e := &Engine{self: config.Self, bootID: config.BootID, options: config.Options, host: host, now: now}
+	e := &Engine{self: config.Self, bootID: config.BootID, options: config.Options, host: host, credits: config.CreditCarrier, now: now}
 	random := rand.New(rand.NewPCG(config.BootID, uint64(config.Self)))
+	e.env.Payments.MaxSteps = config.Options.MaxPaymentSteps
 	e.env.Host, e.env.Secret = (*replicaHost)(e), config.Secret
 	e.env.Env = replica.Env{
 		Node: (*replicaHost)(e), Backlogs: (*replicaHost)(e), Planner: (*replicaHost)(e), Self: e.self, Now: now.Monotonic, Rand: random,
@@ -75,6 +80,7 @@ func New(config Config, host Host, restored *Restored, now Time) *Engine {
 		Hedging:                e.options.Hedging,
 		LastRPCID:              random.Uint64() >> 1,
 	}
+	e.rounds.Init(&e.env.Env, (*roundHost)(e))
 	e.env.MaxTailBytes = e.options.MaxTailBytes
 	e.env.Files.Init(&e.env.Env, (*archiveHost)(e), e.options.Archive)
 	e.env.Lookups.Init(e.self, e.bootID, e.options.Archive.FilterBytes, (*lookupHost)(e))
@@ -104,6 +110,7 @@ func (e *Engine) SetMap(clusterMap *placement.Map) {
 	e.clusterMap, e.env.ProtocolVersion = clusterMap, clusterMap.ProtocolVersion
 	e.env.DataShardCount = clusterMap.CountDataShards()
 	e.env.WriteSettings = shard.WriteSettings{IsReadOnly: clusterMap.IsReadOnly, RequiresFirstSend: clusterMap.RequiresFirstSend}
+	e.env.DefaultAsset = clusterMap.DefaultAsset
 	e.env.History = shard.HistorySetting{RetentionMs: clusterMap.HistoryRetention.Milliseconds(), MapVersion: clusterMap.Version}
 	e.planner.SetMap(clusterMap)
 	e.env.FastTakeover = e.options.Mechanisms.MoveLeaders
@@ -160,26 +167,32 @@ func (e *Engine) Flush() time.Duration {
 	}
 	e.writeBatch(false) // followers have recorded their entries on receipt
 	e.advanceProbes(now - e.wakeAt)
+	e.startSharedRound()
 	// Replies that arrived during a pause must count before any timeout does.
 	e.flushShards()
+	e.finishSharedBarriers()
+	e.startLargeWrites() // the commits have just made room
 	e.env.Lookups.RunTimers()
 	if ticked {
 		e.tick()
 	} else if e.isPlanUrgent {
 		e.planShards()
 	}
-	if len(e.fastTickShards) > 0 && isDue(&e.fastTickAt, now, fastTickInterval) {
+	if e.needsFastTick() && isDue(&e.fastTickAt, now, fastTickInterval) {
 		e.fastTickShardSet()
 	}
 	e.flushShards()
 	lookupsDueAt := e.env.Lookups.Flush()
 	e.writeBatch(ticked)
+	if e.credits != nil {
+		e.credits.SendCreditMessages()
+	}
 	e.sendFrames(ticked)
 	e.wakeAt = e.tickAt
-	if len(e.fastTickShards) > 0 {
+	if e.needsFastTick() {
 		e.wakeAt = max(min(e.fastTickAt, e.tickAt), now+fastTickInterval/2)
 	}
-	e.wakeAt = min(e.wakeAt, lookupsDueAt)
+	e.wakeAt = e.limitToLargeWriteStart(min(e.wakeAt, lookupsDueAt))
 	// A timer that is due at once is 0, and the next iteration measures its lateness from wakeAt.
 	e.wakeAt = max(e.limitToProbeDeadlines(e.wakeAt), now)
 	if e.HasBacklog() {

@@ -65,6 +65,10 @@ func (e *Engine) observeShard(hosted *hostedShard) {
 	}
 }
 
+func (s *hostedShard) hasUnobservedLeader() bool {
+	return s.observed.leader != s.GetLeader() || s.observed.isLeader != s.IsLeader()
+}
+
 func (e *Engine) explainElection(hosted *hostedShard) event.Event {
 	previous := hosted.observed.leader
 	elected := event.Event{Kind: event.LeaderElected, Node: previous}

@@ -142,6 +142,21 @@ func TestReplicaWithLostStateVotesBeforeItHasTheFiles(t *testing.T) {
 	}
 }
 
+func TestMergesKeepTheirRateAndDelayNoTail(t *testing.T) {
+	// The first merged file, of two pages, uses up eight seconds.
+	c := startClusterWithFiles(t, 4, mergeFourFiles, func(options *engine.Options) { options.Archive.MergeBytesPerSecond = 1 << 10 })
+	startedAt := c.Now
+	c.addFiles(1, 4)
+	c.Advance(startedAt + 5*time.Second - c.Now)
+	if fileCount := len(c.listFiles(1)); fileCount != 5 {
+		t.Fatalf("the catalog has %d files, expected one merged file and four tails", fileCount)
+	}
+	c.Advance(4 * time.Second)
+	if fileCount := len(c.listFiles(1)); fileCount > 2 {
+		t.Fatalf("the catalog has %d files, expected the second merge", fileCount)
+	}
+}
+
 func TestOldFilesLeaveTheLastDiskSpaceToNewOnes(t *testing.T) {
 	c := startClusterWithFiles(t, 4)
 	c.crash(5)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/coordinator"
 	"bunting.example/wqkv/internal/core/filesync"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/planner"
@@ -38,6 +39,8 @@ type Host interface {
 	// SendCredit sends credit to the leader of a shard in any cell, as a client's router would, and then
 	// calls CompleteCredit, exactly once. Any status other than OK and Rejected makes the engine send it again.
 	SendCredit(destination quorum.ShardID, credit *command.Command)
+	// Sender does the same for the steps of other payments, and then calls CompletePaymentStep.
+	coordinator.Sender
 	// WriteBatch appends batch to the log and then calls CompleteBatch. One batch
 	// is in flight at a time, and it stays valid until CompleteBatch.
 	WriteBatch(sequence uint64, batch []byte)
@@ -80,6 +83,8 @@ type Config struct {
 	// Secret must be unpredictable, also to those who know BootID.
 	Secret  secret.Secret
 	Options Options
+	// CreditCarrier is nil if the host sends all credits through a router.
+	CreditCarrier CreditCarrier
 }
 
 // Options are the engine's settings. Start from DefaultOptions.
@@ -96,9 +101,15 @@ type Options struct {
 	RetainedLogBytes int
 	// RetainedLogBudgetBytes bounds those that all replicas together keep for peers that are not healthy.
 	RetainedLogBudgetBytes int
+	// MaxPaymentSteps is coordinator.Node.MaxSteps.
+	MaxPaymentSteps int
 	// MaxIterationWeight bounds the requests that one iteration starts, in units of a read, and the credits that one tick resends.
 	MaxIterationWeight int
-	// MaxPendingRequests and MaxPendingBytes bound the admitted, unanswered requests.
+	// ShardsPerTick is the number of active shards from which a steady follower skips ticks: with n times as many, it gets every nth.
+	ShardsPerTick int
+	// LargeWriteBytes is the size from which a Put waits while the uncommitted ones would delay smaller writes.
+	LargeWriteBytes int
+	// MaxPendingRequests and MaxPendingBytes bound the admitted, unanswered requests. A Get counts less; see shard.RequestWeight.
 	MaxPendingRequests int
 	MaxPendingBytes    int
 	Archive            filesync.Options
@@ -117,6 +128,9 @@ func DefaultOptions() Options {
 		RetainedLogBytes:       2 << 20,
 		RetainedLogBudgetBytes: 256 << 20,
 		MaxIterationWeight:     1600,
+		MaxPaymentSteps:        coordinator.DefaultMaxSteps,
+		ShardsPerTick:          8,
+		LargeWriteBytes:        1 << 10,
 		MaxPendingRequests:     32 << 10,
 		MaxPendingBytes:        128 << 20,
 		Archive:                filesync.DefaultOptions(),

@@ -166,6 +166,23 @@ func TestNoHoldIsCapturedLateAfterLongOutage(t *testing.T) {
 	}
 }
 
+// The inherited bound has lost 86 s to its allowance for drift. So the shard's clock may omit time, and the caller's clock counts.
+func TestCallersClockCountsAfterInheritedBoundHasDrifted(t *testing.T) {
+	t.Parallel()
+	const outage = 24 * time.Hour
+	c := startPaymentClusterAt(t, protocol.Latest)
+	c.ExpectStatus(c.submitByKey(1, c.buildHold("a", outage)), command.StatusOK)
+	c.Advance(time.Second)
+	c.setWallClockErrors(-30*time.Second, allNodes...)
+	c.restartAfterSkip(outage)
+	leader := c.WaitForLeader(allNodes...)
+	c.Advance(settleDelay)
+	late := c.buildPayment(command.Capture, "a")
+	late.Capture.SentAtMs = c.getUnixMs()
+	c.ExpectStatus(c.submitByKey(leader, late), command.StatusUnavailable)
+	c.expectCapture(leader, "a") // no other clock shows that the timeout has passed
+}
+
 func TestSalvageAfterLongOutageRevivesNoHold(t *testing.T) {
 	t.Parallel()
 	const outage = 24 * time.Hour

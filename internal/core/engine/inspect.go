@@ -3,6 +3,7 @@ package engine
 import (
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/health"
+	"bunting.example/wqkv/internal/core/lookup"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
 	"bunting.example/wqkv/internal/core/shard"
@@ -16,6 +17,12 @@ func (e *Engine) InspectReplica(id quorum.ShardID) *shard.Shard {
 	return nil
 }
 
+// InspectLookups returns Status.Lookups without the cost of the other fields.
+func (e *Engine) InspectLookups() lookup.Status { return e.env.Lookups.GetStatus() }
+
+// CountPendingRequests returns Status.PendingRequests without the cost of the other fields.
+func (e *Engine) CountPendingRequests() int { return e.env.PendingRequests }
+
 // FrameInspector lets the simulator select and trace frames by their messages.
 type FrameInspector struct {
 	// monitor has no peers, so it skips every health header.
@@ -23,7 +30,8 @@ type FrameInspector struct {
 	messages []replica.Message
 }
 
-// DecodeMessages returns the messages of a well-formed frame. They are valid until the next call.
+// DecodeMessages returns the messages of a well-formed frame, and in place of a shared one those that it stands for.
+// They are valid until the next call.
 func (f *FrameInspector) DecodeMessages(frame []byte) []replica.Message {
 	if f.monitor == nil {
 		f.monitor = health.NewMonitor(1, health.DefaultConfig(), 0)
@@ -32,8 +40,13 @@ func (f *FrameInspector) DecodeMessages(frame []byte) []replica.Message {
 	readFrameHeader(&reader)
 	f.monitor.ReadHeader(0, &reader, 0)
 	for f.messages = f.messages[:0]; reader.Len() > 0 && reader.Err() == nil; {
-		f.messages = append(f.messages, replica.Message{})
-		f.messages[len(f.messages)-1].Decode(&reader)
+		var message replica.Message
+		message.Decode(&reader)
+		if message.Kind == replica.SharedReadRequest || message.Kind == replica.SharedReadReply {
+			_ = message.ExpandShared(func(single *replica.Message) { f.messages = append(f.messages, *single) }) // the frame is well-formed
+		} else {
+			f.messages = append(f.messages, message)
+		}
 	}
 	return f.messages
 }

@@ -7,6 +7,7 @@ import (
 
 	"bunting.example/wqkv/internal/base/invariant"
 	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
 // A batch is its format version, the length of the replicas' records as 4 bytes, those
@@ -152,7 +153,7 @@ func (e *Engine) CompleteBatch(err error) {
 	}
 	e.monitor.NoteFlushEnd(e.now.Monotonic)
 	e.log.nextWriteAt = e.now.Monotonic + e.computeFollowUpDelay(e.now.Monotonic-e.log.writtenAt)
-	e.env.FlushedBatch++
 	e.witnesses.flushedNumber = e.log.inFlightNumber
+	e.env.CompleteBatch(func(id quorum.ShardID) { e.noteReplicationInput(e.shardsByID[id]) })
 	e.notifyFlushWaiters()
 }

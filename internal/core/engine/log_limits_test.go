@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"math"
 	"runtime"
 	"strings"
 	"testing"
@@ -159,7 +160,8 @@ func TestLinksDoNotMakeACheckpointOversized(t *testing.T) {
 func TestStalledFollowerBoundsItsOpenBatch(t *testing.T) {
 	t.Parallel()
 	const shardCount, maxBatchBytes = 121, 72 << 20 // the open batch and the one in flight
-	c := startManyShards(t, shardCount)
+	// A leader of the previous release has no window for large writes.
+	c := startManyShards(t, shardCount, func(options *engine.Options) { options.LargeWriteBytes = math.MaxInt })
 	// Only node 5 keeps the entries, beside the leader.
 	c.nodes[5].diskStalled = true
 	c.crash(2, 3, 4)

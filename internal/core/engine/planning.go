@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/event"
 	"bunting.example/wqkv/internal/core/health"
 	"bunting.example/wqkv/internal/core/planner"
@@ -43,6 +44,13 @@ func (e *Engine) queueForPlanning(hosted *hostedShard) {
 // SetResources reports the node's CPU use, and the bytes that it can add before it reaches a limit.
 func (e *Engine) SetResources(busyPercent uint8, freeBytes uint64) {
 	e.planner.SetResources(busyPercent, freeBytes)
+}
+
+// RecordSteal reports the share of the CPU time that the machine needed during elapsed, and that its host withheld.
+func (e *Engine) RecordSteal(share float64, elapsed time.Duration) {
+	if e.env.ProtocolVersion >= protocol.Version5 {
+		e.monitor.RecordSteal(share, elapsed, e.now.Monotonic)
+	}
 }
 
 // planShards lets the planner move the votes, leadership and replicas of the shards that this node leads.

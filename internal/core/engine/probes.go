@@ -50,7 +50,7 @@ func (e *Engine) probePeer(id quorum.NodeID, since time.Duration) replica.ProbeS
 func (target *peer) noteRequest(message *replica.Message, now time.Duration) {
 	switch {
 	case target.probe.replyDueAt != 0 || !message.Urgent:
-	case message.Kind == replica.ReadRequest:
+	case message.Kind == replica.ReadRequest || message.Kind == replica.SharedReadRequest:
 		target.probe.replyDueAt = now
 	case message.Kind == replica.Append:
 		target.probe.replyDueAt = now + target.health.Flush

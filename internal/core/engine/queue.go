@@ -28,7 +28,7 @@ type ClientID = admission.FlowID
 
 // Request is a validated client request.
 type Request struct {
-	// Ticket is below 2^63.
+	// Ticket is below 2^62.
 	Ticket  Ticket
 	Client  ClientID
 	Shard   quorum.ShardID
@@ -39,7 +39,7 @@ type Request struct {
 
 func (r *Request) getWeight() int {
 	switch kind := command.PeekKind(r.Body); {
-	case kind == command.Scan || kind == command.ListChanges:
+	case kind == command.Scan || kind == command.ListChanges || kind == command.ListHolds:
 		return scanWeight
 	case kind == command.ReadFeed || kind == command.ListAppliedIndexes:
 		return getFeedWeight(r.Body)
@@ -68,10 +68,11 @@ type requestQueue struct {
 // Submit starts request, now or in a later iteration. Host.Respond is called exactly once for its ticket.
 func (e *Engine) Submit(request Request) {
 	q, now := &e.queue, e.now.Monotonic
+	e.finishPrefetches()
 	switch {
 	case q.IsEmpty() && q.startedWeight < e.options.MaxIterationWeight:
 		q.startedWeight += request.getWeight()
-		e.startRequest(&request)
+		e.routeRequest(&request)
 	case !q.HasShare(request.Client, e.getQueueLimit()):
 		e.scratch.result = buildExhausted(command.RefusalQueueFull, command.QueueFullMessage)
 		e.host.Respond(request.Ticket, &e.scratch.result)
@@ -96,11 +97,11 @@ func (e *Engine) HasBacklog() bool { return !e.queue.IsEmpty() }
 func (e *Engine) startQueuedRequests() {
 	q := &e.queue
 	for !q.IsEmpty() && q.startedWeight < e.options.MaxIterationWeight {
-		request, isCongested := q.Pop(e.now.Monotonic)
-		if q.startedWeight += request.getWeight(); isCongested {
-			request.Ticket |= congestedBit
+		requests := e.popRequests()
+		for index := range requests {
+			e.routeRequest(&requests[index])
 		}
-		e.startRequest(&request)
+		clear(requests)
 	}
 	if q.startedWeight > 0 {
 		q.throughput.AddCompletion(q.startedWeight, e.now.Monotonic)
@@ -110,8 +111,26 @@ func (e *Engine) startQueuedRequests() {
 	}
 }
 
+// popRequests returns the next group of requests that this iteration may start, and prefetches their shards.
+func (e *Engine) popRequests() []Request {
+	q, requests := &e.queue, e.scratch.requests[:0]
+	for len(requests) < PrefetchGroupSize && !q.IsEmpty() && q.startedWeight < e.options.MaxIterationWeight {
+		request, isCongested := q.Pop(e.now.Monotonic)
+		if q.startedWeight += request.getWeight(); isCongested {
+			request.Ticket |= congestedBit
+		}
+		e.PrefetchRequest(request.Shard, command.PeekKind(request.Body).IsRead())
+		requests = append(requests, request)
+	}
+	e.finishPrefetches()
+	return requests
+}
+
 // respond may be called with one result for several tickets.
 func (e *Engine) respond(ticket Ticket, result *command.Result) {
+	if ticket&largeWriteBit != 0 {
+		ticket = e.finishLargeWrite(ticket, result)
+	}
 	wasCongested := result.IsCongested
 	result.IsCongested = wasCongested || ticket&congestedBit != 0
 	e.host.Respond(ticket&^congestedBit, result)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"bunting.example/wqkv/internal/base/invariant"
 	"bunting.example/wqkv/internal/core/keys"
@@ -15,12 +16,25 @@ import (
 
 // hostedShard is a shard and its membership of the engine's work lists.
 type hostedShard struct {
-	*shard.Shard
-	observed                             observedShard
-	isDirty, isFastTicked, isFlushWaiter bool
+	scheduleState
+	observed observedShard
+	planningState
 	// sampledDiskBytes is the size at the last SampleDiskUsage, or 0 if the replica was not current then.
 	sampledDiskBytes int64
-	planningState
+	// sampledHistoryBytes is the part of it in history files.
+	sampledHistoryBytes int64
+}
+
+// scheduleState has the fields that every input reads.
+type scheduleState struct {
+	*shard.Shard
+	id                                   quorum.ShardID
+	isDirty, isFastTicked, isFlushWaiter bool
+	// hasNewRead is true while the shard is in readShards.
+	hasNewRead bool
+	// needsFastTick and fastTickAt are the shard's answers after its last flush.
+	needsFastTick bool
+	fastTickAt    time.Duration
 	tickState
 }
 
@@ -31,6 +45,8 @@ type shardSet struct {
 	dirtyShards, fastTickShards, flushWaiters []*hostedShard
 	// planQueue lists the shards that had input since the last planning round, or are not settled.
 	planQueue []*hostedShard
+	// fastTickedEpoch is the Env.HealthEpoch of the last fast tick.
+	fastTickedEpoch uint64
 	// creationBatch contains the records of createShards; 0 if this process created none.
 	creationBatch uint64
 }
@@ -63,8 +79,9 @@ func (e *Engine) addShard(added *shard.Shard) *hostedShard {
 	}
 	if missing := int(id) + 1 - len(e.shardsByID); missing > 0 {
 		e.shardsByID = append(e.shardsByID, make([]*hostedShard, missing)...)
+		e.prefetcher.last = append(e.prefetcher.last, make([]lastPrefetch, missing)...)
 	}
-	wrapper := &hostedShard{Shard: added}
+	wrapper := &hostedShard{scheduleState: scheduleState{Shard: added, id: id}}
 	e.shardsByID[id] = wrapper
 	index, _ := slices.BinarySearchFunc(e.shardList, id, func(s *hostedShard, id quorum.ShardID) int { return cmp.Compare(s.GetShard(), id) })
 	e.shardList = slices.Insert(e.shardList, index, wrapper)
@@ -128,10 +145,8 @@ func (e *Engine) flushShardGroup(group []*hostedShard) {
 		dirty.Flush()
 		e.observeShard(dirty)
 		e.queueForPlanning(dirty)
-		if !dirty.isFastTicked && dirty.NeedsFastTick() {
-			dirty.isFastTicked = true
-			e.fastTickShards = append(e.fastTickShards, dirty)
-		}
+		e.scheduleFastTick(dirty)
+		dirty.canSkipTick, dirty.isTicked = dirty.isTicked && dirty.CanSkipTick(), false
 		if !dirty.isFlushWaiter && dirty.HasDeferredReplies() {
 			dirty.isFlushWaiter = true
 			e.flushWaiters = append(e.flushWaiters, dirty)
@@ -139,15 +154,38 @@ func (e *Engine) flushShardGroup(group []*hostedShard) {
 	}
 }
 
+func (e *Engine) scheduleFastTick(flushed *hostedShard) {
+	flushed.needsFastTick = flushed.NeedsFastTick()
+	if !flushed.needsFastTick {
+		return
+	}
+	flushed.fastTickAt = flushed.GetFastTickTime()
+	if !flushed.isFastTicked {
+		flushed.isFastTicked = true
+		e.fastTickShards = append(e.fastTickShards, flushed)
+	}
+}
+
+func (e *Engine) needsFastTick() bool { return len(e.fastTickShards) > 0 || e.rounds.IsActive() }
+
+// fastTickShardSet skips a leader whose commit is not late, unless its fastest quorum may have changed.
 func (e *Engine) fastTickShardSet() {
+	e.rounds.DissolveLateRounds()
+	hasNewHealth := e.fastTickedEpoch != e.env.HealthEpoch
+	e.fastTickedEpoch = e.env.HealthEpoch
+	remaining := e.fastTickShards[:0]
 	for _, ticked := range e.fastTickShards {
+		if ticked.needsFastTick && !ticked.isDirty && !hasNewHealth && e.now.Monotonic < ticked.fastTickAt {
+			remaining = append(remaining, ticked)
+			continue
+		}
 		ticked.isFastTicked = false
-		if ticked.NeedsFastTick() {
+		if ticked.needsFastTick && ticked.NeedsFastTick() {
 			ticked.FastTick()
 			e.markDirty(ticked)
 		}
 	}
-	e.fastTickShards = e.fastTickShards[:0]
+	e.fastTickShards = remaining
 }
 
 func (e *Engine) notifyFlushWaiters() {

@@ -136,7 +136,8 @@ func (r *Read) visitRecord(stored historyfile.Record) bool {
 	}
 	if r.selectsKey(stored.Key) {
 		var record history.Record
-		if r.decodeErr = record.Decode(stored); r.decodeErr != nil {
+		r.decodeErr = record.Decode(stored)
+		if r.decodeErr != nil {
 			return false
 		}
 		change := record.BuildChange()

@@ -181,10 +181,10 @@ func (s *Shard) startBuild(lane int, plan buildPlan) {
 
 func (s *Shard) saveFile(saved *file, content []byte, finish func(hasFailed bool)) {
 	saved.isBusy = true
-	shard := s.replica.GetShard()
-	descriptor := saved.descriptor
+	localCopy := s.prepareCopy(saved)
 	var err error
-	s.startJob(JobSave, func(disk archive.Disk) { err = disk.SaveFile(shard, descriptor, bytes.NewReader(content)) }, func() {
+	s.startJob(JobSave, func(disk archive.Disk) { err = localCopy.Receive(disk, bytes.NewReader(content)) }, func() {
+		s.offerFilter(localCopy)
 		s.finishCopy(saved, err)
 		finish(err != nil)
 	})

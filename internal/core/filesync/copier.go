@@ -15,7 +15,7 @@ const (
 	maxFetches          = 32
 	maxFetchesPerSource = 8
 	maxOldFetches       = 2
-	// copyBurst is the time for which an unused part of Options.CopyBytesPerSecond is kept. It exceeds a tick.
+	// copyBurst is the time for which an unused part of a fetchRate is kept. It exceeds a tick.
 	copyBurst = 50 * time.Millisecond
 
 	// A node fetches no old file while its free disk space is at most its catalogs' size divided by diskReserveDivisor.
@@ -34,8 +34,20 @@ type fetchLimiter struct {
 	// sources has one element for each fetch in flight.
 	sources  []quorum.NodeID
 	oldCount int
-	// oldFetchAt is when the rate allows the next fetch of an old file.
-	oldFetchAt time.Duration
+	// The merges have a rate of their own, so that neither they nor a rebuild can stop the other.
+	oldRate, mergeRate fetchRate
+}
+
+// fetchRate spaces fetches by their sizes. The zero value allows one at once.
+type fetchRate struct{ nextAt time.Duration }
+
+func (r *fetchRate) noteFetch(now time.Duration, fetched *archive.Descriptor, bytesPerSecond int64) {
+	r.nextAt = max(r.nextAt, now-copyBurst) + time.Duration(fetched.GetFileBytes()*int64(time.Second)/bytesPerSecond)
+}
+
+// isMergeOutput reports whether a merge waits for the node's copy of candidate.
+func isMergeOutput(candidate *file) bool {
+	return !candidate.isListed && candidate.descriptor.Tails.First < candidate.descriptor.Tails.Last
 }
 
 // hasCapacity keeps half of each limit for the files of tasks, so that no AddFile waits for a member's backlog.
@@ -104,7 +116,9 @@ func (s *Shard) fetchFile(missing *file, builder quorum.NodeID) bool {
 		return false
 	case missing.presence == damaged && !slices.Contains(missing.lackingNodes, s.getSelf()):
 		return s.verifyFile(missing)
-	case isOld && (n.fetches.oldCount >= maxOldFetches || now < n.fetches.oldFetchAt):
+	case isOld && (n.fetches.oldCount >= maxOldFetches || now < n.fetches.oldRate.nextAt):
+		return false
+	case isMergeOutput(missing) && now < n.fetches.mergeRate.nextAt:
 		return false
 	case missing.queue == oldQueue && n.freeDiskBytes <= n.listedBytes/diskReserveDivisor:
 		return false
@@ -190,10 +204,14 @@ func (s *Shard) startFetch(missing *file, source quorum.NodeID, isOld bool) {
 	s.fetchCount++
 	if isOld {
 		limiter.oldCount++
-		copyTime := time.Duration(missing.descriptor.GetFileBytes() * int64(time.Second) / s.node.options.CopyBytesPerSecond)
-		limiter.oldFetchAt = max(limiter.oldFetchAt, s.getNow()-copyBurst) + copyTime
+		limiter.oldRate.noteFetch(s.getNow(), missing.descriptor, s.node.options.CopyBytesPerSecond)
+	} else if isMergeOutput(missing) {
+		limiter.mergeRate.noteFetch(s.getNow(), missing.descriptor, s.node.options.MergeBytesPerSecond)
 	}
-	finish := func(err error) {
+	fetch := s.prepareCopy(missing)
+	fetch.From = source
+	fetch.Finish = func(err error) {
+		s.offerFilter(fetch)
 		index := slices.Index(limiter.sources, source)
 		limiter.sources = slices.Delete(limiter.sources, index, index+1)
 		if isOld {
@@ -203,7 +221,20 @@ func (s *Shard) startFetch(missing *file, source quorum.NodeID, isOld bool) {
 		s.noteFetchResult(missing, source, err)
 		s.finishCopy(missing, err)
 	}
-	s.node.host.FetchArchiveFile(&Fetch{From: source, Shard: s.replica.GetShard(), File: missing.descriptor, Finish: finish})
+	s.node.host.FetchArchiveFile(fetch)
+}
+
+// prepareCopy gives a leader the filter of a task's file with the file. Otherwise each write would read the file
+// from its AddFile until the filter is loaded.
+func (s *Shard) prepareCopy(copied *file) *Fetch {
+	needsFilter := copied.descriptor.Kind == archive.OutcomeKind && !copied.isListed && s.replica.IsLeader()
+	return &Fetch{Shard: s.replica.GetShard(), File: copied.descriptor, needsFilter: needsFilter}
+}
+
+func (s *Shard) offerFilter(finished *Fetch) {
+	if finished.Filter != (archive.Filter{}) {
+		s.node.host.OfferFilter(finished.File.Name, finished.Filter)
+	}
 }
 
 func (s *Shard) noteFetchResult(missing *file, source quorum.NodeID, err error) {

@@ -1,11 +1,13 @@
 package filesync
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/historyfile"
+	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
 )
 
@@ -15,6 +17,10 @@ const (
 	deleteRetryDelay = 5 * time.Second
 	// releaseInterval paces the requests of a node that has files and no replica.
 	releaseInterval = time.Second
+	// A node that the map still assigns to the shard is never released, and asks only to stay known.
+	// After eagerRequestCount requests it does so at intendedInterval, which is below formerMemberTimeout.
+	eagerRequestCount = 15
+	intendedInterval  = 4 * time.Second
 )
 
 // flushedCommit follows the commit index on the local disk. A file stays until a restart can no longer find a catalog
@@ -124,6 +130,7 @@ func (s *Shard) startDeletion(obsolete []*file) {
 func (s *Shard) requestRelease() {
 	if s.replica.HasData() {
 		s.releaseID = 0
+		s.requestCount = 0
 		s.isReleased = false
 		return
 	}
@@ -131,6 +138,10 @@ func (s *Shard) requestRelease() {
 		return
 	}
 	s.requestAt = s.getNow() + releaseInterval
+	s.requestCount++
+	if s.requestCount > eagerRequestCount && s.isIntended(s.getSelf()) {
+		s.requestAt = s.getNow() + intendedInterval
+	}
 	if s.releaseID == 0 {
 		s.releaseID = s.node.env.Rand.Uint64() | 1
 	}
@@ -139,6 +150,17 @@ func (s *Shard) requestRelease() {
 		if node != s.getSelf() && slices.Index(receivers, node) == index {
 			s.send(node, replica.Message{Kind: ReleaseRequest, RPCID: s.releaseID})
 		}
+	}
+}
+
+// routeReleaseRequest passes request on to a leader that is a substitute, which may have joined after the former member left.
+func (s *Shard) routeReleaseRequest(from quorum.NodeID, request *replica.Message) {
+	former := cmp.Or(quorum.NodeID(request.BootID), from)
+	switch leader := s.replica.GetLeader(); {
+	case s.engageCoordinator():
+		s.coordinator.receiveReleaseRequest(former, request.RPCID)
+	case former == from && leader != 0 && leader != s.getSelf() && !s.isIntended(leader):
+		s.send(leader, replica.Message{Kind: ReleaseRequest, RPCID: request.RPCID, BootID: uint64(from)})
 	}
 }
 

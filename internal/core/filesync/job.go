@@ -40,7 +40,9 @@ type Fetch struct {
 	Shard        quorum.ShardID
 	File         *archive.Descriptor
 	IsFilterOnly bool
-	// Filter is the result of a successful fetch with IsFilterOnly.
+	// needsFilter also loads the filter of a whole file, if the disk allows it.
+	needsFilter bool
+	// Filter is the result of a successful fetch with IsFilterOnly, or with needsFilter. It is otherwise zero.
 	Filter archive.Filter
 	// Finish is called by the engine with the fetch's error. The engine then flushes Shard.
 	Finish func(err error)
@@ -59,10 +61,15 @@ func (f *Fetch) GetRange() (offset, sizeBytes int64) {
 
 // Receive verifies the bytes of GetRange, and saves a whole file. It is called at most once, on any goroutine.
 func (f *Fetch) Receive(disk archive.Disk, source io.Reader) error {
-	if !f.IsFilterOnly {
-		return disk.SaveFile(f.Shard, f.File, source)
-	}
 	var err error
-	f.Filter, err = f.File.ReadFilter(source)
+	if f.IsFilterOnly {
+		f.Filter, err = f.File.ReadFilter(source)
+		return err
+	}
+	err = disk.SaveFile(f.Shard, f.File, source)
+	if err == nil && f.needsFilter {
+		// The ordinary load repeats a failed one, and reports damage.
+		f.Filter, _ = archive.File{Descriptor: f.File, Data: disk.GetData(f.GetKey())}.LoadFilter()
+	}
 	return err
 }

@@ -27,9 +27,11 @@ type member struct {
 	reportAt                       time.Duration
 
 	// releaseID is nonzero from the first ReleaseRequest until the node has the replica again.
-	releaseID  uint64
-	requestAt  time.Duration
-	isReleased bool
+	releaseID uint64
+	requestAt time.Duration
+	// requestCount counts the requests since the node last had a replica.
+	requestCount int
+	isReleased   bool
 }
 
 // assignment is a member's part in a task.

@@ -19,6 +19,7 @@ const (
 	// ReportMessage has Term, a report (Payload) and its sequence (RPCID).
 	ReportMessage replica.MessageKind = 69
 	// ReleaseRequest tells the leader that the sender has files and no replica. RPCID is new for each such period.
+	// A follower that passes it on puts the sender's node ID in BootID.
 	ReleaseRequest replica.MessageKind = 70
 	// ReleaseReply lets the sender of the ReleaseRequest with RPCID delete its files.
 	ReleaseReply replica.MessageKind = 71

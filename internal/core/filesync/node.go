@@ -19,6 +19,8 @@ type Host interface {
 	FetchArchiveFile(fetch *Fetch)
 	// GetBootID returns the boot ID in a peer's latest frame, or 0. Shard.NotePeerRestart follows each change.
 	GetBootID(node quorum.NodeID) uint64
+	// OfferFilter passes the filter of a file that an AddFile is about to list.
+	OfferFilter(name archive.Name, filter archive.Filter)
 	// WakeShard makes the next tick visit a shard, which it attaches if the node has none.
 	// It returns nil if the shard cannot exist.
 	WakeShard(id quorum.ShardID) *Shard
@@ -64,6 +66,9 @@ func (n *Node) Init(env *replica.Env, host Host, options Options) {
 // SetFreeDiskBytes reports the data that the node can add to its disk before it refuses new data.
 func (n *Node) SetFreeDiskBytes(freeBytes int64) { n.freeDiskBytes = freeBytes }
 
+// GetTailBytes returns the size of the tails of all replicas, without the frozen ones.
+func (n *Node) GetTailBytes() int64 { return n.tailBytes }
+
 // Tick does the periodic work that concerns no single shard.
 func (n *Node) Tick() {
 	if !n.isListingStarted && n.env.ProtocolVersion >= protocol.Version5 {
@@ -97,28 +102,34 @@ func (n *Node) listFiles() {
 	})
 }
 
-// requestFreezes asks the leaders to freeze the largest tails, until the rest take three quarters of the budget.
+// requestFreezes asks the leaders to freeze the largest tails, until the rest fit the budget. Any margin would
+// freeze many at once, and their files would delay the log's flushes on every member.
 // A tail that cannot be frozen counts as gone, so it does not turn the other shards' tails into tiny files.
 func (n *Node) requestFreezes() {
 	type candidate struct {
-		shard *Shard
-		kind  archive.Kind
-		tails
+		shard     *Shard
+		kind      archive.Kind
+		tailBytes int64
 	}
-	var largestFirst []candidate
+	// A busy node does this at every budgetInterval. The tails up to an even share fit the budget together.
+	shareBytes := n.options.TailBudgetBytes / int64(len(n.shards)*int(archive.KindCount))
+	largestFirst := make([]candidate, 0, len(n.shards))
 	for _, attached := range n.shards {
 		for kind := range archive.KindCount {
-			largestFirst = append(largestFirst, candidate{attached, kind, attached.state.getTails(kind)})
+			tailBytes := attached.state.getTails(kind).tailBytes
+			if tailBytes > shareBytes {
+				largestFirst = append(largestFirst, candidate{attached, kind, tailBytes})
+			}
 		}
 	}
-	slices.SortStableFunc(largestFirst, func(left, right candidate) int { return cmp.Compare(right.tailBytes, left.tailBytes) })
+	slices.SortFunc(largestFirst, func(left, right candidate) int { return cmp.Compare(right.tailBytes, left.tailBytes) })
 	remainingBytes := n.tailBytes
 	for _, large := range largestFirst {
-		if remainingBytes <= n.options.TailBudgetBytes/4*3 {
+		if remainingBytes <= n.options.TailBudgetBytes {
 			break
 		}
 		remainingBytes -= large.tailBytes
-		large.shard.freezeTails[large.kind] = large.nextNumber
+		large.shard.freezeTails[large.kind] = large.shard.state.getTails(large.kind).nextNumber
 		n.host.WakeShard(large.shard.replica.GetShard())
 	}
 }

@@ -15,17 +15,20 @@ type Options struct {
 	TierRunCount    int
 	// CopyBytesPerSecond bounds the rate at which the node fetches old files. New files do not count.
 	CopyBytesPerSecond int64
+	// MergeBytesPerSecond bounds the rate at which it fetches the files of merges, which wait for a write quorum of copies.
+	MergeBytesPerSecond int64
 }
 
 // DefaultOptions returns the production settings.
 func DefaultOptions() Options {
 	return Options{
-		TailBytes:          1 << 20,
-		HistoryTailFactor:  8,
-		TailBudgetBytes:    256 << 20,
-		FilterBytes:        1 << 30,
-		MergedFileBytes:    16 << 20,
-		TierRunCount:       16,
-		CopyBytesPerSecond: 64 << 20,
+		TailBytes:           1 << 20,
+		HistoryTailFactor:   8,
+		TailBudgetBytes:     256 << 20,
+		FilterBytes:         1 << 30,
+		MergedFileBytes:     16 << 20,
+		TierRunCount:        16,
+		CopyBytesPerSecond:  64 << 20,
+		MergeBytesPerSecond: 64 << 20,
 	}
 }

@@ -10,17 +10,14 @@ import (
 	"bunting.example/wqkv/internal/core/outcome"
 )
 
-const (
-	// filterBytesPerRecord is that of archive.Filter.
-	filterBytesPerRecord = 2.3
-	// historyMergeFactor scales Options.MergedFileBytes for history, whose files are compressed and take less memory to build.
-	historyMergeFactor = 2
-)
+// historyMergeFactor scales Options.MergedFileBytes for history, whose files are compressed and take less memory to build.
+const historyMergeFactor = 2
 
 // series is the applied state of one kind of file.
 type series interface {
 	getTails() tails
-	isTailFull(options *Options) bool
+	// isTailFull uses limitBytes in place of options.TailBytes.
+	isTailFull(limitBytes int64, options *Options) bool
 	isMergeStep(extent archive.Extent) bool
 	planMerge(s *Shard) (extent archive.Extent, ok bool)
 	// prepareBuild reports false unless extent is that of the frozen tail or of a merge step.
@@ -67,8 +64,8 @@ func (o *outcomeSeries) getTails() tails {
 	}
 }
 
-func (o *outcomeSeries) isTailFull(options *Options) bool {
-	return o.TailBytes >= options.TailBytes || o.IsFreezeDue
+func (o *outcomeSeries) isTailFull(limitBytes int64, _ *Options) bool {
+	return o.TailBytes >= limitBytes || o.IsFreezeDue
 }
 
 func (o *outcomeSeries) isMergeStep(extent archive.Extent) bool {
@@ -78,9 +75,9 @@ func (o *outcomeSeries) isMergeStep(extent archive.Extent) bool {
 
 func (o *outcomeSeries) planMerge(s *Shard) (extent archive.Extent, ok bool) {
 	policy := archive.MergePolicy{
-		MaxYoungRecords: max(int(float64(s.GetFilterShareBytes())/filterBytesPerRecord/2), 1),
-		TierRunCount:    s.node.options.TierRunCount,
-		FileBytes:       s.node.options.MergedFileBytes,
+		MaxYoungFilterBytes: max(s.GetFilterShareBytes()/2, 1),
+		TierRunCount:        s.node.options.TierRunCount,
+		FileBytes:           s.node.options.MergedFileBytes,
 	}
 	return policy.PlanMerge(&o.Catalog)
 }
@@ -105,8 +102,8 @@ func (h *historySeries) getTails() tails {
 	}
 }
 
-func (h *historySeries) isTailFull(options *Options) bool {
-	return h.TailBytes >= options.HistoryTailFactor*options.TailBytes
+func (h *historySeries) isTailFull(limitBytes int64, options *Options) bool {
+	return h.TailBytes >= options.HistoryTailFactor*limitBytes
 }
 
 func (h *historySeries) isMergeStep(extent archive.Extent) bool {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"bunting.example/wqkv/internal/base/prefetch"
 	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/historyfile"
 	"bunting.example/wqkv/internal/core/outcome"
@@ -12,8 +13,12 @@ import (
 	"bunting.example/wqkv/internal/core/shardpolicy"
 )
 
-// resendInterval is how long an offer or a report waits for its echo, beyond the round trip.
-const resendInterval = 200 * time.Millisecond
+const (
+	// resendInterval is how long an offer or a report waits for its echo, beyond the round trip.
+	resendInterval = 200 * time.Millisecond
+	// pollInterval delays what no input announces, such as a full tail. A poll at every tick took 2% of a node's CPU time.
+	pollInterval = 100 * time.Millisecond
+)
 
 // Store is the replicated state whose files a Shard keeps.
 type Store interface {
@@ -53,6 +58,9 @@ type Shard struct {
 	// hasInput asks for an Advance in this iteration, and hasWork for one on the next tick.
 	// Longer delays need neither, because an idle shard is ticked every few seconds.
 	hasInput, hasWork bool
+	// hasSkippedTick keeps the shard ticking until pollAt, when Advance sees what it has applied meanwhile.
+	hasSkippedTick bool
+	pollAt         time.Duration
 }
 
 // Attach makes s part of node.
@@ -63,16 +71,25 @@ func (s *Shard) Attach(node *Node, consensus *replica.Replica, store Store) {
 	node.shards = append(node.shards, s)
 }
 
-// Tick makes Advance due, after the entries that this iteration applies.
-func (s *Shard) Tick() { s.hasInput = true }
+// Tick makes Advance due, after the entries that this iteration applies. Without work, it does so once in pollInterval.
+func (s *Shard) Tick() {
+	s.hasInput = s.hasInput || s.hasWork || !s.node.isListed || s.getNow() >= s.pollAt
+	s.hasSkippedTick = !s.hasInput
+}
 
 // IsDue reports that Advance has an input.
 func (s *Shard) IsDue() bool {
 	return s.hasInput || s.coordinator != nil && s.coordinator.awaitedIndex <= s.replica.GetLog().GetAppliedIndex()
 }
 
+// PrefetchIsDue prefetches the fields that IsDue reads first.
+func (s *Shard) PrefetchIsDue() { prefetch.Value(&s.coordinator) }
+
 // IsIdle reports that Advance has no work until the next input, or for a few seconds.
-func (s *Shard) IsIdle() bool { return !s.hasInput && !s.hasWork }
+func (s *Shard) IsIdle() bool { return !s.NeedsNextTick() && !s.hasSkippedTick }
+
+// NeedsNextTick reports that Advance has work that must not wait for pollInterval.
+func (s *Shard) NeedsNextTick() bool { return s.hasInput || s.hasWork }
 
 // NoteStateReplaced follows a state copy or the loss of the replica.
 func (s *Shard) NoteStateReplaced() {
@@ -125,10 +142,12 @@ func (s *Shard) observeCatalog(kind archive.Kind, appliedIndex uint64, visitChan
 func (s *Shard) Advance() {
 	s.hasInput = false
 	s.hasWork = false
+	s.hasSkippedTick = false
 	if !s.node.isListed || s.replica.IsHalted() {
 		s.coordinator = nil
 		return
 	}
+	s.pollAt = s.getNow() + pollInterval
 	s.advanceMember()
 	// The leader is a member too, and its own offers and reports take no time.
 	for s.advanceCoordinator(); s.hasInput; s.advanceCoordinator() {
@@ -151,9 +170,7 @@ func (s *Shard) Receive(from quorum.NodeID, message *replica.Message) {
 			s.coordinator.receiveReport(from, message)
 		}
 	case ReleaseRequest:
-		if s.engageCoordinator() {
-			s.coordinator.receiveReleaseRequest(from, message.RPCID)
-		}
+		s.routeReleaseRequest(from, message)
 	case ReleaseReply:
 		s.receiveReleaseReply(message.RPCID)
 	case DamageNotice:

@@ -30,7 +30,7 @@ func (s *Shard) GetStatus() Status {
 	status := Status{
 		FileCount: s.inventory.listedCount, MissingCount: s.inventory.countMissing(),
 		FileBytes: s.inventory.listedBytes, MissingBytes: s.inventory.missingBytes,
-		HistoryBytes: s.inventory.kindBytes[archive.HistoryKind],
+		HistoryBytes: s.GetHistoryBytes(),
 	}
 	for kind := range archive.KindCount {
 		current := s.state.getTails(kind)
@@ -50,6 +50,9 @@ func (s *Shard) GetStatus() Status {
 
 // GetListedBytes returns Status.FileBytes in constant time.
 func (s *Shard) GetListedBytes() int64 { return s.inventory.listedBytes }
+
+// GetHistoryBytes returns Status.HistoryBytes in constant time.
+func (s *Shard) GetHistoryBytes() int64 { return s.inventory.kindBytes[archive.HistoryKind] }
 
 // Inspection is the part of a replica's files that tests check.
 type Inspection struct {

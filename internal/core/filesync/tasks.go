@@ -1,6 +1,8 @@
 package filesync
 
 import (
+	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -25,6 +27,8 @@ const (
 	maxDoublings = 4
 	// taskRetryDelay follows the second failure in a row, and doubles with each further one.
 	taskRetryDelay = 100 * time.Millisecond
+	// ownCopyTimeout bounds how long an AddFile waits for the leader's own copy, with which its checks get the filter.
+	ownCopyTimeout = 40 * time.Millisecond
 )
 
 // lane is the leader's state for one sequence of tasks.
@@ -35,6 +39,8 @@ type lane struct {
 	builderBootID uint64
 	// sequence is that of the first offer with task as it is now. Only a report that echoes it refers to task.
 	sequence uint64
+	// quorumAt is when a write quorum first had the file, or 0.
+	quorumAt time.Duration
 	// addIndex is that of the task's AddFile, or 0. From then on the task stays until that entry is applied.
 	addIndex uint64
 	// failureCount counts the tasks since the last that added its file. failedBuilder is that of the latest.
@@ -66,7 +72,13 @@ func (p *taskPacer) release(startedAt time.Duration) {
 }
 
 func (s *Shard) isTailFull(kind archive.Kind) bool {
-	return s.node.options.TailBytes > 0 && s.state.getSeries(kind).isTailFull(&s.node.options)
+	limitBytes := s.node.options.TailBytes
+	if s.state.getTails(kind).nextNumber == 1 {
+		// An even load fills the tails of all shards together. First tails of different sizes spread their files for good.
+		phase := int64(bits.Reverse8(uint8(s.replica.GetShard() - 1)))
+		limitBytes -= limitBytes * phase / (2 << 8)
+	}
+	return limitBytes > 0 && s.state.getSeries(kind).isTailFull(limitBytes, &s.node.options)
 }
 
 func (c *coordinator) advanceTasks() {
@@ -191,7 +203,10 @@ func (c *coordinator) advanceTask(laneIndex int) {
 		// The catalog need not list a file that was added: it may have expired at once.
 		c.endTask(laneIndex, s.state.needsFile(current.task.extent))
 	case isKnown(&current.task.file) && c.isWriteQuorum(hasFile):
-		if s.store.CanPropose() {
+		current.quorumAt = cmp.Or(current.quorumAt, s.getNow())
+		awaitsFilter := current.task.extent.Kind == archive.OutcomeKind && !hasFile(c.findMember(s.getSelf())) &&
+			s.getNow()-current.quorumAt < ownCopyTimeout
+		if !awaitsFilter && s.store.CanPropose() {
 			current.addIndex = s.store.ProposeAddFile(current.task.file)
 		}
 	case c.isTaskLost(laneIndex):

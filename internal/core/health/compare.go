@@ -78,7 +78,15 @@ func (m *Monitor) compareNetworks(now time.Duration) {
 			// If all nodes are delayed, the reports that show it arrive one delay after our own samples.
 			confirmAfter += min(latency, time.Second)
 		}
-		node.network.compareLatency(latency, reference, m.config.SlowMargin+m.computeMargin(node), confirmAfter, now)
+		previous, margin := node.network, m.config.SlowMargin+m.computeMargin(node)
+		node.network.compareLatency(latency, reference, margin, confirmAfter, now)
+		switch {
+		case node.network.confirmed:
+			node.slowRoundTrip, node.confirmedAt = latency, now
+		case previous.confirmed && 2*m.self.links[node.index] > node.slowRoundTrip && now-node.confirmedAt < settleTimeout:
+			// A peer that has stalled since before the delay reports its old round trips, and this node's own link shows no recovery.
+			node.network = previous
+		}
 	}
 }
 

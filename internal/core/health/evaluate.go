@@ -12,13 +12,15 @@ const (
 	causeStalls       = "repeated stalls"
 	causeLateFlushes  = "late flushes"
 	causeLateFrames   = "late or lost packets"
+	causeStarvation   = "starved of CPU by its host"
 	causeLimit        = "memory or disk limit"
 )
 
 // Evaluate updates all verdicts and reports whether any State changed.
 // The caller invokes it at least every HeartbeatInterval; a longer gap is a local pause.
 func (m *Monitor) Evaluate(now time.Duration) (changed bool) {
-	m.updateNoise(now - m.evaluatedAt)
+	elapsed := now - m.evaluatedAt
+	m.updateNoise(elapsed)
 	m.discountPause(now)
 	m.self.disk = m.disk.buildReport(now)
 	for _, node := range m.nodes {
@@ -42,6 +44,7 @@ func (m *Monitor) Evaluate(now time.Duration) (changed bool) {
 	m.hasReachablePeer = false
 	for _, node := range m.nodes {
 		state, cause := m.classifyNode(node, now)
+		m.updateDowntime(node, state, elapsed, now)
 		changed = m.applyState(node, state, cause, now) || changed
 		if state == Down {
 			downCount++

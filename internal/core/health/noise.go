@@ -83,10 +83,14 @@ func (m *Monitor) hasStandingQueue() bool {
 
 // GetExcusedLateness returns the time by which an answer of node can be late without any fault.
 func (m *Monitor) GetExcusedLateness(node quorum.NodeID) time.Duration {
-	if state := m.byID[node]; state != nil {
-		return m.computeExcusedLateness(state)
+	state := m.byID[node]
+	if state == nil {
+		return 0
 	}
-	return 0
+	// At the start of an overload the iterations grow faster than the peaks, which only double. The first backlog announces that.
+	const fullBacklogShare, growthFactor, maxIterationTime = 0.1, 8, 2 * maxExcess
+	expectedLateness := min(growthFactor*(state.peak-timerTolerance), maxIterationTime)
+	return max(m.computeExcusedLateness(state), scaleDuration(expectedLateness, min(state.backlogShare/fullBacklogShare, 1)))
 }
 
 // computeExcusedLateness includes this node's peak: a latency that it suffers too is no evidence against a peer.

@@ -45,12 +45,14 @@ type faultHistory struct {
 	// isolated, or the peer had not connected yet. No probation follows.
 	faultIgnored, followsShutdown bool
 	probation                     probation
+	downtime                      downtime
 }
 
 // applyState updates node's verdict and reports whether its State changed.
 func (m *Monitor) applyState(node *nodeState, state State, cause string, now time.Duration) bool {
 	previous, history := node.verdict, &node.history
 	verdict := Verdict{State: state, Cause: cause, Since: previous.Since, RoundTrip: node.link.average, Flush: node.disk.latest}
+	verdict.MostlyDownSince = history.downtime.limitReachedAt
 	if state != previous.State {
 		verdict.Since = now
 	}
@@ -68,6 +70,7 @@ func (m *Monitor) applyState(node *nodeState, state State, cause string, now tim
 			// The verdict outlasts the lateness by seconds, so its duration shows nothing.
 			verdict.Sustained = node.tailFault.isSustained || cause != tailCauses[node.tailFault.source] && now-verdict.Since >= m.config.SustainedAfter
 		}
+		verdict.Sustained = verdict.Sustained || verdict.MostlyDownSince > 0
 	case previous.State == Healthy || history.faultIgnored:
 	case previous.Sustained || previous.State == Slow:
 		history.probation.start(m.config.Probation, !history.followsShutdown, now)
@@ -75,9 +78,13 @@ func (m *Monitor) applyState(node *nodeState, state State, cause string, now tim
 		history.probation.start(shortProbation, false, now)
 	}
 	verdict.FaultStart, verdict.FollowsShutdown, verdict.ProbationEnd = history.faultStart, history.followsShutdown, history.probation.until
-	verdict.Probation = state == Healthy && (!history.probation.checkEnd(now) || node.declinesPromotion)
+	verdict.IsStarved = node.steal.isStarved
+	if verdict.IsStarved && state == Healthy {
+		verdict.Cause = causeStarvation
+	}
+	verdict.Probation = state == Healthy && (!history.probation.checkEnd(now) || node.declinesPromotion || verdict.IsStarved)
 	hasNewDuration := verdict.Sustained != previous.Sustained || verdict.HasSustainedFlush && !previous.HasSustainedFlush && !verdict.Sustained
-	if state != previous.State || hasNewDuration || verdict.Probation != previous.Probation {
+	if state != previous.State || hasNewDuration || verdict.Probation != previous.Probation || verdict.IsStarved != previous.IsStarved {
 		m.generation++
 	}
 	node.verdict = verdict

@@ -70,6 +70,9 @@ func (m *Monitor) predictLatency(node *nodeState, forWrites bool) time.Duration 
 	if silence := now - link.heardAt; silence > m.config.HeartbeatInterval+2*overdueTolerance {
 		latency += silence
 	}
+	if node.verdict.IsStarved {
+		latency += m.config.SlowMargin // behind its neighbors, and ahead of a distant zone
+	}
 	state := node.verdict.State
 	if state == Limited {
 		state = Slow // It answers, unlike a node that is Down.

@@ -32,15 +32,19 @@ type Verdict struct {
 	Probation bool
 	// ProbationEnd is the earliest time at which Probation ends.
 	ProbationEnd time.Duration
+	// IsStarved is true while the node's host withholds much of its CPU time. A Healthy node is then on Probation.
+	IsStarved bool
 	// FollowsShutdown is true if the current or last fault began after the node had announced its shutdown.
 	FollowsShutdown bool
 	// Since is the monotonic time at which State began.
 	Since time.Duration
 	// FaultStart is the time at which the node last ceased to be Healthy, or zero. A stalling node alternates between Slow and Down.
 	FaultStart time.Duration
+	// MostlyDownSince is when the node's recent faults added up to the downtime limit, or zero. It lasts until the end of the probation.
+	MostlyDownSince time.Duration
 	// RoundTrip (from this node) and Flush are recent latencies; zero if unknown.
 	RoundTrip, Flush time.Duration
-	// Cause explains a State other than Healthy.
+	// Cause explains a State other than Healthy, or IsStarved.
 	Cause string
 }
 

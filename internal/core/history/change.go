@@ -15,6 +15,10 @@ func (r *Record) BuildChange() command.Change {
 		TimeMs:       r.TimeMs,
 		Origin:       r.Origin,
 	}
+	change.Legs = command.DecodeKeyLegs(r.Legs)
+	if len(change.Legs) == 1 {
+		change.Counterparty = change.Legs[0].Counterparty
+	}
 	if r.Content == ContentValue {
 		change.Value = r.Value
 		if change.Value == nil {

@@ -252,13 +252,18 @@ func TestLargestRecordFitsItsBound(t *testing.T) {
 		Version: math.MaxUint64, PreviousVersion: math.MaxUint64, Key: make([]byte, command.MaxKeyBytes), Delta: math.MinInt64,
 		Content: history.ContentValue, Value: make([]byte, command.MaxValueBytes),
 		Cause: history.Cause{
-			Kind: history.KindVoid, Counterparty: make([]byte, command.MaxKeyBytes), Amount: math.MaxInt64,
+			Kind: history.KindVoid, Legs: make([]byte, command.MaxKeyLegsBytes), Amount: math.MaxInt64,
 			Origin: command.Origin{IdempotencyKey: make([]byte, command.MaxIdempotencyKeyBytes), Metadata: make([]byte, command.MaxMetadataBytes)},
 		},
 	}
 	stored := largest.Encode()
 	if err := new(history.Record).Decode(stored); err != nil || stored.CountBytes() > history.MaxRecordBytes {
 		t.Fatalf("the record has %d bytes and the error %v, expected at most %d", stored.CountBytes(), err, history.MaxRecordBytes)
+	}
+	batch := command.RestoreBatch{Stream: math.MaxUint16, Records: history.BuildChangeRecord(nil, stored).Encoded}
+	step := command.RestoreArguments{Step: command.RestoreChainedRecords, BackupID: 1, Records: batch.AppendTo(nil)}.BuildCommand()
+	if err := step.Validate(command.MaxValueBytes); err != nil {
+		t.Errorf("a restore cannot send the record: %v", err)
 	}
 	for _, size := range []int{0, 1, len(stored.Body) - 1} {
 		if new(history.Record).Decode(historyfile.Record{Body: stored.Body[:size]}) == nil {

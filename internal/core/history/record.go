@@ -21,7 +21,7 @@ import (
 // Kind says what has changed a key. Its numeric values are a stored format.
 type Kind uint8
 
-// The kinds from KindTransferOut on are the steps of payments.
+// The kinds from KindTransferOut to KindWriteOff are the steps of payments.
 const (
 	KindPut    Kind = 1
 	KindDelete Kind = 2
@@ -42,19 +42,21 @@ const (
 	KindRefund Kind = 11
 	// KindWriteOff ends a transfer that is in doubt after a rollback, with neither a credit nor a refund.
 	KindWriteOff Kind = 12
+	// KindCreateAccount creates a missing key as an account. The conversion of a balance changes no value, and has no record.
+	KindCreateAccount Kind = 13
 )
 
 var kindNames = [...]string{
 	KindPut: "put", KindDelete: "delete", KindAdd: "add", KindImport: "import",
 	KindTransferOut: "transfer_out", KindTransferIn: "transfer_in", KindHold: "hold", KindCapture: "capture",
-	KindVoid: "void", KindHoldExpired: "hold_expired", KindRefund: "refund", KindWriteOff: "write_off",
+	KindVoid: "void", KindHoldExpired: "hold_expired", KindRefund: "refund", KindWriteOff: "write_off", KindCreateAccount: "create_account",
 }
 
 // IsKnown reports whether this release has the kind k.
 func (k Kind) IsKnown() bool { return k != 0 && int(k) < len(kindNames) }
 
 // IsPayment reports whether records of k have a counterparty and an amount.
-func (k Kind) IsPayment() bool { return k >= KindTransferOut }
+func (k Kind) IsPayment() bool { return k >= KindTransferOut && k <= KindWriteOff }
 
 // String returns the name of k in the API.
 func (k Kind) String() string {
@@ -81,9 +83,11 @@ type Cause struct {
 	Kind Kind
 	// Counterparty is the payment's other key. It is empty for a credit that was sent below protocol version 5.
 	Counterparty []byte
+	// Legs replaces it in a payment with several legs: a run of the command.KeyLeg that name the key.
+	Legs []byte
 	// Amount is the size of the payment's step, also if that leaves the key unchanged. Of a capture it is the captured part.
 	Amount int64
-	// Reason is the destination's refusal, in a KindRefund.
+	// Reason is the destination's refusal, in a KindRefund, or that of the Capture which a KindVoid follows.
 	Reason command.Reason
 	command.Origin
 }
@@ -112,10 +116,12 @@ type Record struct {
 
 const (
 	keepsKeyFlag = 1 << 2
+	// hasLegsFlag means that Legs is encoded in place of Counterparty.
+	hasLegsFlag = 1 << 3
 	// maxFixedBytes bounds the encoding of a record without its slices.
 	maxFixedBytes = 3 + 6*binary.MaxVarintLen64 + 3*binary.MaxVarintLen32 + command.MaxOriginFixedBytes
 	// MaxRecordBytes bounds the encoding of any record.
-	MaxRecordBytes = maxFixedBytes + 2*command.MaxKeyBytes + command.MaxValueBytes + command.MaxIdempotencyKeyBytes + command.MaxMetadataBytes
+	MaxRecordBytes = maxFixedBytes + command.MaxKeyBytes + command.MaxKeyLegsBytes + command.MaxValueBytes + command.MaxIdempotencyKeyBytes + command.MaxMetadataBytes
 )
 
 // AppendValue appends the key's value after the change, as a Get returns it.
@@ -127,7 +133,7 @@ func (r *Record) AppendValue(dst []byte) []byte {
 }
 
 func (r *Record) boundEncodedBytes() int {
-	return maxFixedBytes + len(r.Key) + len(r.Value) + len(r.Counterparty) + len(r.IdempotencyKey) + len(r.Metadata)
+	return maxFixedBytes + len(r.Key) + len(r.Value) + len(r.Counterparty) + len(r.Legs) + len(r.IdempotencyKey) + len(r.Metadata)
 }
 
 // Encode returns r as the tails and the files have it. The result aliases r.Key.
@@ -149,6 +155,11 @@ func (r *Record) appendBody(dst []byte) []byte {
 	if r.KeepsKey {
 		flags |= keepsKeyFlag
 	}
+	counterparties := r.Counterparty
+	if len(r.Legs) > 0 {
+		flags |= hasLegsFlag
+		counterparties = r.Legs
+	}
 	dst = append(dst, byte(r.Kind), flags)
 	dst = binary.AppendUvarint(dst, r.Version)
 	dst = binary.AppendUvarint(dst, r.PreviousVersion)
@@ -160,7 +171,7 @@ func (r *Record) appendBody(dst []byte) []byte {
 		dst = codec.AppendBytes(dst, r.Value)
 	}
 	if r.Kind.IsPayment() {
-		dst = codec.AppendBytes(dst, r.Counterparty)
+		dst = codec.AppendBytes(dst, counterparties)
 		dst = append(binary.AppendUvarint(dst, uint64(r.Amount)), byte(r.Reason))
 	}
 	origin := &r.Origin
@@ -171,7 +182,7 @@ func (r *Record) appendBody(dst []byte) []byte {
 func (r *Record) readBody(reader *codec.Reader) {
 	r.Kind = Kind(reader.Byte())
 	flags := reader.Byte()
-	r.Content = Content(flags &^ keepsKeyFlag)
+	r.Content = Content(flags &^ (keepsKeyFlag | hasLegsFlag))
 	r.KeepsKey = flags&keepsKeyFlag != 0
 	r.Version = reader.Uvarint()
 	r.PreviousVersion = reader.Uvarint()
@@ -183,7 +194,11 @@ func (r *Record) readBody(reader *codec.Reader) {
 		r.Value = reader.Bytes()
 	}
 	if r.Kind.IsPayment() {
-		r.Counterparty = reader.Bytes()
+		if flags&hasLegsFlag != 0 {
+			r.Legs = reader.Take(reader.Count(command.MaxKeyLegsBytes))
+		} else {
+			r.Counterparty = reader.Bytes()
+		}
 		r.Amount = int64(reader.Count(math.MaxInt64))
 		r.Reason = command.Reason(reader.Byte())
 	}

@@ -11,6 +11,7 @@ import (
 	"sort"
 
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/prefetch"
 	"bunting.example/wqkv/internal/base/sliceutil"
 	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/command"
@@ -152,6 +153,7 @@ func (t *tail) addRecord(record *Record, keyHash uint64) {
 	stored := historyfile.Record{Position: open.end.Position + 1, TimeMs: record.TimeMs, Key: record.Key, Body: encoded[len(header):]}
 	open.indexRecord(stored, keyHash, offset)
 	open.data = append(open.data, encoded...)
+	prefetch.Append(open.data, 2*len(encoded))
 }
 
 // reserveBytes gives the open chunk room for a record. Where a chunk ends depends on no capacity, so replicas agree on it.
@@ -278,6 +280,7 @@ func (f *FrozenTail) CountBytes() int64 { return f.records.countBytes() }
 // LoadBuilder starts the file of f in builder, and adds all records.
 func (f *FrozenTail) LoadBuilder(builder *historyfile.Builder) {
 	builder.Reset(f.GetExtent(), f.records.getStart(), f.GetSummary().RecordCount)
+	builder.ReserveBytes(int(f.CountBytes()))
 	f.VisitRecords(builder.AddRecord)
 }
 

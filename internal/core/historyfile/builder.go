@@ -11,7 +11,15 @@ import (
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/base/invariant"
+	"bunting.example/wqkv/internal/base/prefetch"
 	"bunting.example/wqkv/internal/core/archive"
+)
+
+const (
+	timeBytes = 8
+	// The order of a file is random in the builder's memory, so it prefetches this many records ahead.
+	prefetchDistance = 8
+	prefetchBytes    = 128
 )
 
 // Builder collects the records of one file in memory, and encodes it. It takes about twice their size, and keeps
@@ -40,6 +48,13 @@ func (b *Builder) Reset(extent archive.Extent, start Point, recordCount int) {
 	b.keys = append(b.keys[:0], make([]sortKey, recordCount)...)
 }
 
+// ReserveBytes follows Reset, and makes room for records whose encodings have about sizeBytes in all.
+// A pool keeps a builder only until the second garbage collection, and growth would copy each byte five times.
+func (b *Builder) ReserveBytes(sizeBytes int) {
+	b.records = slices.Grow(b.records, sizeBytes+len(b.offsets)*timeBytes)
+	b.output = slices.Grow(b.output[:0], sizeBytes)
+}
+
 // AddRecord copies record. Each position must arrive once, in any order.
 func (b *Builder) AddRecord(record Record) {
 	d := &b.descriptor
@@ -64,6 +79,11 @@ func addToDescriptor(d *archive.Descriptor, record Record) {
 func (b *Builder) LoadMerge(inputs []*archive.Descriptor, getData func(archive.Name) io.ReaderAt) error {
 	extent := GetExtent(inputs[0].Tails.First, inputs[len(inputs)-1].Tails.Last)
 	b.Reset(extent, GetStart(inputs[0]), SumFiles(inputs).RecordCount)
+	sizeBytes := 0
+	for _, input := range inputs {
+		sizeBytes += input.RecordBytes - input.RecordCount*timeBytes
+	}
+	b.ReserveBytes(sizeBytes)
 	for _, input := range inputs {
 		if err := (File{Descriptor: input, Data: getData(input.Name)}).VisitRecords(b.AddRecord); err != nil {
 			return err
@@ -120,6 +140,7 @@ func (b *Builder) encodeBlocks() {
 	b.rows = b.rows[:0]
 	previous := getBlockStart(d)
 	for number, key := range b.keys {
+		b.prefetchAfter(number)
 		record := b.getRecord(key.getPositionOffset())
 		b.rows = appendRow(b.rows, &record, &previous, d.FirstPosition)
 		previous = record
@@ -133,6 +154,15 @@ func (b *Builder) encodeBlocks() {
 		b.index = b.index.appendEntry(key, len(b.output))
 		b.rows = b.rows[:0]
 		previous = getBlockStart(d)
+	}
+}
+
+// prefetchAfter fetches an offset one prefetchDistance before the record that it points to.
+func (b *Builder) prefetchAfter(number int) {
+	if number+2*prefetchDistance < len(b.keys) {
+		prefetch.Value(&b.offsets[b.keys[number+2*prefetchDistance].getPositionOffset()])
+		ahead := b.records[b.offsets[b.keys[number+prefetchDistance].getPositionOffset()]:]
+		prefetch.Slice(ahead[:min(len(ahead), prefetchBytes)])
 	}
 }
 

@@ -125,7 +125,7 @@ func TestCatalogLosesOnlyAPrefixAndRaisesItsHorizon(t *testing.T) {
 
 func TestMergesBoundTheFilesAndTheRewrites(t *testing.T) {
 	policy := MergePolicy{TierFileCount: 16, RecordBytes: 32 << 20}
-	for meanBytes, maxRewrites := range map[int]int{50 << 10: 3, 300 << 10: 2, 1 << 20: 1, 2 << 20: 1, 4 << 20: 1} {
+	for meanBytes, maxRewrites := range map[int]int{50 << 10: 3, 300 << 10: 2, 1 << 20: 1, 2 << 20: 1, 4 << 20: 0} {
 		random := rand.New(rand.NewPCG(1, 1))
 		var catalog Catalog
 		var totalBytes, mergedBytes int
@@ -149,7 +149,7 @@ func TestMergesBoundTheFilesAndTheRewrites(t *testing.T) {
 		}
 		fileCount := len(catalog.GetFiles())
 		t.Logf("tails of %d KiB: %d files for %d MiB, %.2f rewrites", meanBytes>>10, fileCount, totalBytes>>20, float64(mergedBytes)/float64(totalBytes))
-		if fileCount > totalBytes/(policy.RecordBytes/minInputCount)+2*policy.TierFileCount || mergedBytes > maxRewrites*totalBytes {
+		if fileCount > totalBytes/(policy.RecordBytes/policy.TierFileCount)+2*policy.TierFileCount || mergedBytes > maxRewrites*totalBytes {
 			t.Errorf("tails of %d bytes need too many files or rewrites", meanBytes)
 		}
 	}

@@ -2,16 +2,12 @@ package historyfile
 
 // A statement reads one block of each file that it passes, and a catalog is replicated state, so both need few files.
 // But each merge costs a record another build and five copies, and the feed decodes a whole file at once. Files are
-// therefore merged in wide tiers, and only up to a size.
+// therefore merged in wide tiers, and only up to a size: those above RecordBytes/TierFileCount are never merged.
 
 import "bunting.example/wqkv/internal/core/archive"
 
-const (
-	// minInputCount files are merged before they are a tier, if they make a file of nearly the full size.
-	minInputCount = 6
-	// maxExaminedFiles bounds the work of planning. Older files have had their chance.
-	maxExaminedFiles = 1024
-)
+// maxExaminedFiles bounds the work of planning. Older files have had their chance.
+const maxExaminedFiles = 1024
 
 // MergePolicy chooses the next merge. Only a leader consults it, so it may differ between nodes and over time.
 type MergePolicy struct {
@@ -30,12 +26,8 @@ func (p MergePolicy) PlanMerge(catalog *Catalog) (extent archive.Extent, ok bool
 		for first := last; first >= 0 && totalBytes+files[first].RecordBytes <= p.RecordBytes; first-- {
 			totalBytes += files[first].RecordBytes
 			largestBytes = max(largestBytes, files[first].RecordBytes)
-			requiredCount := p.TierFileCount
-			if totalBytes >= p.RecordBytes/4*3 {
-				requiredCount = min(requiredCount, minInputCount)
-			}
 			// Each rewrite of a record multiplies the size of its file, however uneven the tails are.
-			if last-first+1 >= requiredCount && 2*totalBytes >= requiredCount*largestBytes {
+			if last-first+1 >= p.TierFileCount && 2*totalBytes >= p.TierFileCount*largestBytes {
 				return GetExtent(files[first].Tails.First, files[last].Tails.Last), true
 			}
 		}

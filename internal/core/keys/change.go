@@ -1,12 +1,18 @@
 package keys
 
-import "bunting.example/wqkv/internal/core/history"
+import (
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/history"
+)
 
 // change is one change of one key, whose conditions are met.
 type change struct {
 	key []byte
 	// value is unused if isDelete is set.
 	value []byte
+	// isBalance, if it is set, means that value is the decimal form of balance. It saves the record a parse.
+	isBalance bool
+	balance   int64
 	// version is that of the entry that makes the change.
 	version  uint64
 	isDelete bool
@@ -24,23 +30,28 @@ func (s *State) applyChange(location *Location, applied *change) {
 	}
 	switch {
 	case applied.isDelete:
-		if location.record.getImportedFlag() != 0 {
+		if location.record.getImportedFlag() != 0 || s.imports.deletions.trackDeletion() {
 			s.addTombstone(applied.key, location.hash)
 		} else {
 			s.SuspectDeletions()
 		}
 		s.table.deleteKey(location)
+	case location.IsAccount():
+		s.putAccount(location, applied.key, applied.value, applied.version, location.GetAccountData())
 	case applied.isImport:
-		s.table.putKey(location, applied.key, applied.value, applied.version|importedFlag)
+		s.table.putKey(location, applied.key, applied.value, applied.version|importedFlag, 0)
 	default:
-		s.table.putKey(location, applied.key, applied.value, applied.version)
+		s.table.putKey(location, applied.key, applied.value, applied.version, 0)
 	}
 }
 
 // recordChange derives the delta from the two values, not from the write, so that every statement adds up.
 func (s *State) recordChange(location *Location, applied *change) {
 	record := history.Record{Version: applied.version, PreviousVersion: location.GetVersion(), Key: applied.key, Cause: *applied.cause}
-	if !applied.isDelete {
+	if applied.isBalance {
+		record.Content = history.ContentBalance
+		record.Balance = applied.balance
+	} else if !applied.isDelete {
 		record.Content, record.Balance, record.Value = ClassifyValue(applied.value)
 	}
 	record.Delta = record.Balance - location.GetBalance()
@@ -61,7 +72,7 @@ func (s *State) RecordStep(location *Location, key []byte, version uint64, cause
 
 // ClassifyValue returns the fields of a record that describe value.
 func ClassifyValue(value []byte) (content history.Content, balance int64, other []byte) {
-	if balance, ok := ParseBalance(value); ok {
+	if balance, ok := command.ParseBalance(value); ok {
 		return history.ContentBalance, balance, nil
 	}
 	return history.ContentValue, 0, value

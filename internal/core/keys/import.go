@@ -52,16 +52,23 @@ func (t *tombstoneSet) getMemoryBytes() int64 {
 // GetTombstones returns the key hashes of the imported keys that were deleted. It must not be modified.
 func (s *View) GetTombstones() []uint64 { return s.tombstones }
 
+// EvaluateMissingKey returns the reason not to create the missing key of an Import.
+func (s *State) EvaluateMissingKey(request *command.Command, keyHash uint64) command.Reason {
+	switch {
+	case request.Import.Create:
+		return command.ReasonNone
+	case s.hasTombstone(request.Key, keyHash):
+		return command.ReasonDeleted
+	}
+	return s.imports.evaluateAbsentKey(&request.Import)
+}
+
 // evaluateImport returns the reason not to write request's value. It flags a key that it leaves unchanged.
 func (s *State) evaluateImport(request *command.Command, location *Location) (reason command.Reason) {
 	arguments, current := &request.Import, location.record
 	switch {
-	case current == nil && arguments.Create:
-		return command.ReasonNone
-	case current == nil && s.hasTombstone(request.Key, location.hash):
-		return command.ReasonDeleted
 	case current == nil:
-		return s.imports.evaluateAbsentKey(arguments)
+		return s.EvaluateMissingKey(request, location.hash)
 	case arguments.Overwrite && (arguments.MaxVersion == 0 || current.version() <= arguments.MaxVersion):
 		return command.ReasonNone
 	case string(current.value()) == string(request.Value):
@@ -69,10 +76,14 @@ func (s *State) evaluateImport(request *command.Command, location *Location) (re
 	default:
 		reason = command.ReasonVersionMismatch
 	}
+	s.MarkImported(location)
+	return reason
+}
+
+// MarkImported notes that an Import has named the existing key at location, which stays valid.
+func (s *State) MarkImported(location *Location) {
 	if location.record.getImportedFlag() == 0 {
-		target := s.table.prepareWrite(location.pageIndex, 0)
-		location.record = target.getRecord(int(target.getSlot(location.slot) & offsetMask))
+		s.table.prepareEdit(location)
 		binary.LittleEndian.PutUint64(location.record, location.record.version()|importedFlag)
 	}
-	return reason
 }

@@ -35,7 +35,8 @@ type importHistory struct {
 	// lacksTombstones means that some key may have been deleted without a tombstone. Only a restore clears it.
 	lacksTombstones bool
 	// runs has at most command.MaxImportRuns elements, oldest first. It is replaced and never modified, so a view shares it.
-	runs []importRun
+	runs      []importRun
+	deletions deletionTracker
 }
 
 // EnableImportHistory selects the rules of protocol version 5.
@@ -47,8 +48,9 @@ func (s *State) SuspectDeletions() { s.imports.lacksTombstones = s.imports.isEna
 // evaluateAbsentKey returns the reason not to create a missing key that has no tombstone.
 func (h *importHistory) evaluateAbsentKey(arguments *command.ImportArguments) command.Reason {
 	switch {
-	case arguments.BackupID != 0 || arguments.Absent == command.AbsentCreated:
-	case arguments.Absent == command.AbsentRefused && (h.lacksTombstones || !h.isEnabled):
+	case arguments.BackupID != 0:
+	case arguments.Absent == command.AbsentCreated && h.deletions.containsRun(arguments.TrackedStartVersion):
+	case arguments.Absent != command.AbsentUnspecified && (h.lacksTombstones || !h.isEnabled):
 		return command.ReasonPossiblyDeleted
 	case h.lacksTombstones:
 		return command.ReasonDeleted
@@ -65,8 +67,15 @@ func (s *State) BeginImport(arguments command.BeginImportArguments, version uint
 	if index >= 0 {
 		startVersion = h.runs[index].startVersion
 	}
-	if !arguments.IsInspection && startVersion == arguments.ExpectedStartVersion {
+	isCurrent := !arguments.IsInspection && startVersion == arguments.ExpectedStartVersion
+	if isCurrent {
+		h.deletions.removeRun(startVersion)
+	}
+	if isCurrent && arguments.Tracking != command.TrackingEnds {
 		startVersion = version
+		if arguments.Tracking == command.TrackingBegins {
+			h.deletions.addRun(startVersion)
+		}
 		runs := append(slices.DeleteFunc(slices.Clone(h.runs), hasRunID), importRun{arguments.RunID, startVersion})
 		h.runs = runs[max(len(runs)-command.MaxImportRuns, 0):]
 	}
@@ -81,6 +90,7 @@ func (s *State) RestoreImportHistory(records []byte) bool {
 	}
 	s.imports.lacksTombstones = !restored.HasAllTombstones
 	s.imports.runs = nil
+	s.imports.deletions = deletionTracker{}
 	for _, id := range restored.RunIDs {
 		s.imports.runs = append(s.imports.runs, importRun{id, restoredStartVersion})
 	}
@@ -99,6 +109,9 @@ func (s *View) GetImportHistory() command.ImportHistory {
 // YieldImportHistory yields the sections of the history, which follow that of the version.
 func (s *View) YieldImportHistory(yield stateformat.YieldSection) bool {
 	if s.imports.lacksTombstones && !yield(stateformat.MissingTombstonesSection, []byte{1}) {
+		return false
+	}
+	if len(s.imports.deletions.startVersions) > 0 && !yield(stateformat.TrackedRunSection, s.imports.deletions.appendTo(nil)) {
 		return false
 	}
 	return stateformat.YieldRuns(stateformat.ImportRunSection, s.imports.runs, importRun.appendTo, yield)

@@ -35,6 +35,9 @@ type Location struct {
 	slotSearch
 	hash      uint64
 	pageIndex int
+	// These are the result of ParseBalance for the value, once isParsed is set.
+	balance             int64
+	isBalance, isParsed bool
 }
 
 // GetVersion returns the version of the key, or 0 if it is missing.
@@ -85,8 +88,8 @@ func (t *keyTable) findKey(hash uint64, key []byte) Location {
 	return Location{slotSearch: t.pages[index].findKey(hash, key), hash: hash, pageIndex: index}
 }
 
-// putKey inserts or replaces the key at location, which keeps its importedFlag.
-func (t *keyTable) putKey(location *Location, key, value []byte, version uint64) {
+// putKey inserts or replaces the key at location, which keeps its importedFlag. keyFlag is accountFlag or 0.
+func (t *keyTable) putKey(location *Location, key, value []byte, version uint64, keyFlag uint16) {
 	version |= location.record.getImportedFlag()
 	if len(t.pages) == 0 {
 		t.insertPage(0, 0, t.allocatePage(0))
@@ -101,7 +104,7 @@ func (t *keyTable) putKey(location *Location, key, value []byte, version uint64)
 	}
 	offset := int(target.getSlot(location.slot) & offsetMask)
 	target.resizeRecord(offset, oldSize, newSize)
-	record(target.data[offset:]).encode(key, value, version)
+	record(target.data[offset:]).encode(key, value, version, keyFlag)
 	if newSize > oldSize {
 		t.splitPage(location.pageIndex)
 	} else if newSize < oldSize {

@@ -3,7 +3,9 @@ package keys
 // A page contains the keys of one hash range in a single pointer-free allocation:
 //
 //	slots:   slotCount x uint32, a linear-probing index of (hash tag, record offset); 0 is empty
-//	records: version and importedFlag (8), key size (2), value size (3), key, value; unordered, without gaps
+//	records: version and importedFlag (8), key size and accountFlag (2), value size (3), key, value; unordered, without gaps
+//
+// The value size of an account includes the AccountData that follows its value.
 //
 // Invariants between operations:
 //   - 1 <= keyCount <= maxPageKeys < slotCount, so every search ends.
@@ -37,12 +39,14 @@ type record []byte
 
 func getRecordSize(header []byte) int {
 	valueSize := binary.LittleEndian.Uint32(header[9:]) >> 8
-	return recordHeaderBytes + int(binary.LittleEndian.Uint16(header[8:])) + int(valueSize)
+	return recordHeaderBytes + int(binary.LittleEndian.Uint16(header[8:])&^accountFlag) + int(valueSize)
 }
 
-func (r record) keyEnd() int     { return recordHeaderBytes + int(binary.LittleEndian.Uint16(r[8:])) }
+func (r record) keyEnd() int {
+	return recordHeaderBytes + int(binary.LittleEndian.Uint16(r[8:])&^accountFlag)
+}
 func (r record) key() []byte     { return r[recordHeaderBytes:r.keyEnd():r.keyEnd()] }
-func (r record) value() []byte   { return r[r.keyEnd():] }
+func (r record) value() []byte   { return r[r.keyEnd() : len(r)-r.countAccountBytes()] }
 func (r record) version() uint64 { return binary.LittleEndian.Uint64(r) &^ importedFlag }
 
 // getImportedFlag returns importedFlag or 0. r may be nil.
@@ -53,9 +57,9 @@ func (r record) getImportedFlag() uint64 {
 	return binary.LittleEndian.Uint64(r) & importedFlag
 }
 
-func (r record) encode(key, value []byte, version uint64) {
+func (r record) encode(key, value []byte, version uint64, keyFlag uint16) {
 	binary.LittleEndian.PutUint64(r, version)
-	binary.LittleEndian.PutUint16(r[8:], uint16(len(key)))
+	binary.LittleEndian.PutUint16(r[8:], uint16(len(key))|keyFlag)
 	r[10], r[11], r[12] = byte(len(value)), byte(len(value)>>8), byte(len(value)>>16)
 	copy(r[recordHeaderBytes:], key)
 	copy(r[recordHeaderBytes+len(key):], value)
@@ -131,7 +135,7 @@ func (p *page) rebuildSlots() (minHash, maxHash uint64, valid bool) {
 		}
 		current := p.getRecord(offset)
 		hash := command.HashKey(current.key())
-		if !IsWithinLimits(current.key(), current.value()) || !p.indexRecord(hash, current.key(), offset) {
+		if len(current) < current.keyEnd()+current.countAccountBytes() || !IsWithinLimits(current.key(), current.value()) || !p.indexRecord(hash, current.key(), offset) {
 			return 0, 0, false
 		}
 		minHash, maxHash = min(minHash, hash), max(maxHash, hash)

@@ -1,5 +1,9 @@
 package keys
 
+import (
+	"bunting.example/wqkv/internal/base/prefetch"
+)
+
 const (
 	// PrefetchBatchSize is the number of keys whose cache misses a Prefetcher overlaps.
 	PrefetchBatchSize = 32
@@ -15,8 +19,6 @@ const (
 type Prefetcher struct {
 	targets [PrefetchBatchSize]prefetchTarget
 	count   int
-	// sink keeps the compiler from removing the loads.
-	sink uint32
 }
 
 type prefetchTarget struct {
@@ -42,7 +44,8 @@ func (p *Prefetcher) Flush() {
 		for index := range p.count {
 			if target := &p.targets[index]; len(target.table.pages) >= 3 {
 				target.estimate = target.table.interpolatePage(target.estimate, target.hash)
-				p.sink += uint32(target.table.lowerBounds[target.estimate]) + target.table.pages[target.estimate].keyCount
+				prefetch.Slice(target.table.lowerBounds[target.estimate-1 : target.estimate+2])
+				prefetch.Value(&target.table.pages[target.estimate])
 			}
 		}
 	}
@@ -54,22 +57,23 @@ func (p *Prefetcher) Flush() {
 		}
 	}
 	for index := range targets {
-		p.sink += targets[index].page.getSlot(int(targets[index].hash % slotCount))
+		prefetch.Value(&targets[index].page.data[4*(targets[index].hash%slotCount)])
 	}
 	for _, target := range targets {
-		p.sink += target.page.loadCandidateRecord(target.hash)
+		target.page.prefetchCandidateRecord(target.hash)
 	}
 	clear(p.targets[:p.count])
 	p.count = 0
 }
 
-// loadCandidateRecord loads the first record with the tag of hash. No branch
-// depends on the loaded bytes, so the CPU does not wait for them.
-func (p *page) loadCandidateRecord(hash uint64) uint32 {
+// prefetchCandidateRecord starts loading the first record with the tag of hash.
+func (p *page) prefetchCandidateRecord(hash uint64) {
 	for slot := hash; ; slot++ {
-		if content := p.getSlot(int(slot % slotCount)); content == 0 || content&^offsetMask == getHashTag(hash) {
+		content := p.getSlot(int(slot % slotCount))
+		if content == 0 || content&^offsetMask == getHashTag(hash) {
 			offset := int(content & offsetMask)
-			return uint32(p.data[offset] + p.data[min(offset+typicalRecordBytes, len(p.data))-1])
+			prefetch.Slice(p.data[offset:min(offset+typicalRecordBytes, len(p.data))])
+			return
 		}
 	}
 }

@@ -72,7 +72,8 @@ func (m *storeMachine) generateWrite(random *rand.Rand, kind command.Kind, keyCo
 	if kind == command.Put {
 		request.Value = generateValue(random)
 	}
-	if request.Condition.Overwrite = random.IntN(2) == 0; !request.Condition.Overwrite {
+	request.Condition.Overwrite = random.IntN(2) == 0
+	if !request.Condition.Overwrite {
 		current := m.model.entries[string(key)].Version
 		request.Condition.ExpectedVersion = pickOne(random, current, current, 0, current+1)
 	}

@@ -42,11 +42,14 @@ func (s *View) Release() { s.liveViews.Add(-1) }
 
 // Range visits the keys in (hash, key) order until visit returns false.
 func (s *View) Range(visit func(key, value []byte, version uint64) bool) {
+	s.rangeRecords(func(current record) bool { return visit(current.key(), current.value(), current.version()) })
+}
+
+func (s *View) rangeRecords(visit func(record) bool) {
 	var buffer [slotCount]recordReference
 	for _, source := range s.pages {
 		for _, reference := range source.sortRecords(&buffer, nil, 0) {
-			current := source.getRecord(reference.offset)
-			if !visit(current.key(), current.value(), current.version()) {
+			if !visit(source.getRecord(reference.offset)) {
 				return
 			}
 		}
@@ -122,6 +125,8 @@ func (s *State) LoadSection(tag stateformat.SectionTag, fields *codec.Reader) bo
 		s.imports.lacksTombstones = fields.Bool()
 	case stateformat.ImportRunSection:
 		s.imports.loadRuns(fields)
+	case stateformat.TrackedRunSection:
+		s.imports.deletions.readFrom(fields)
 	default:
 		return false
 	}

@@ -8,9 +8,6 @@ import (
 	"bunting.example/wqkv/internal/core/history"
 )
 
-// maxBalanceDigits is the length of math.MaxInt64. Any number of that many digits fits a uint64.
-const maxBalanceDigits = 19
-
 var changeKinds = [...]history.Kind{
 	command.Put: history.KindPut, command.Delete: history.KindDelete, command.Add: history.KindAdd, command.Import: history.KindImport,
 }
@@ -24,6 +21,10 @@ func (s *State) ApplyWrite(request *command.Command, keyHash, version uint64, re
 		result.Balance, result.Reason = evaluateAdd(request, &location)
 	} else if !location.meetsCondition(request) {
 		result.Reason = command.ReasonVersionMismatch
+	}
+	if location.IsAccount() && result.Reason != command.ReasonSameValue {
+		result.Reason = command.ReasonIsAccount
+		result.Balance = location.GetBalance()
 	}
 	if result.Reason != command.ReasonNone {
 		RejectWrite(request.Kind, &location, result)
@@ -72,7 +73,7 @@ func (l *Location) IsWritable() bool {
 // PutBalance sets the key at location, which must be writable, to the decimal form of balance.
 func (s *State) PutBalance(location *Location, key []byte, balance int64, version uint64, cause *history.Cause) {
 	s.scratch = strconv.AppendInt(s.scratch[:0], balance, 10)
-	s.applyChange(location, &change{key: key, value: s.scratch, version: version, cause: cause})
+	s.applyChange(location, &change{key: key, value: s.scratch, isBalance: true, balance: balance, version: version, cause: cause})
 }
 
 // evaluateAdd returns the new balance, or the unchanged balance and the reason for the rejection.
@@ -98,14 +99,11 @@ func BuildCredit(amount int64, createsKey bool) BalanceChange {
 
 // Evaluate returns the new balance, or the unchanged balance and the reason for the rejection.
 func (c BalanceChange) Evaluate(location *Location) (int64, command.Reason) {
-	current := location.record
-	var balance int64
-	if current != nil {
-		var valid bool
-		if balance, valid = ParseBalance(current.value()); !valid {
-			return 0, command.ReasonNotANumber
-		}
-	} else if !c.CreatesKey {
+	balance := location.GetBalance()
+	if location.record != nil && !location.isBalance {
+		return 0, command.ReasonNotANumber
+	}
+	if location.record == nil && !c.CreatesKey {
 		return 0, command.ReasonNotFound
 	}
 	switch sum := balance + c.Delta; {
@@ -122,38 +120,9 @@ func (c BalanceChange) Evaluate(location *Location) (int64, command.Reason) {
 
 // GetBalance returns the key's balance, or 0 if it has none.
 func (l *Location) GetBalance() int64 {
-	if l.record == nil {
-		return 0
+	if l.record != nil && !l.isParsed {
+		l.balance, l.isBalance = command.ParseBalance(l.record.value())
+		l.isParsed = true
 	}
-	balance, _ := ParseBalance(l.record.value())
-	return balance
-}
-
-// ParseBalance accepts only the form that Add writes: no plus sign, leading zero or "-0". It returns 0 for any other
-// value. Unlike strconv.ParseInt it allocates no error, which a Put of a short text would otherwise pay for.
-func ParseBalance(value []byte) (balance int64, valid bool) {
-	digits := value
-	limit := uint64(math.MaxInt64)
-	isNegative := len(value) > 0 && value[0] == '-'
-	if isNegative {
-		digits = value[1:]
-		limit++
-	}
-	if len(digits) == 0 || len(digits) > maxBalanceDigits || digits[0] == '0' && len(value) > 1 {
-		return 0, false
-	}
-	var magnitude uint64
-	for _, digit := range digits {
-		if digit-'0' > 9 {
-			return 0, false
-		}
-		magnitude = 10*magnitude + uint64(digit-'0')
-	}
-	switch {
-	case magnitude > limit:
-		return 0, false
-	case isNegative:
-		return -int64(magnitude), true
-	}
-	return int64(magnitude), true
+	return l.balance
 }

@@ -35,17 +35,18 @@ func (s *Store) applyArchiveStep(request *command.Command, result *command.Resul
 	}
 }
 
-// applyCheckedWrite executes a write whose answer can depend on the archive's files, with the records that check has of them.
-func (s *Store) applyCheckedWrite(request *command.Command, check command.Check, keyHash, version uint64, result *command.Result) {
+// applyCheckedWrite executes a write whose answer can depend on the archive's files, with the records that its check has of them.
+func (s *Store) applyCheckedWrite(write *entry, version uint64, result *command.Result) {
+	check := command.PeekCheck(write.encoded)
 	if !s.outcomes.IsCheckCurrent(check) {
 		*result = outcome.BuildStaleCheckRefusal()
 		return
 	}
 	s.outcomes.BeginCheck(check)
-	if request.Kind.HasOwnIdentity() {
-		s.applyWriteOnce(request, keyHash, version, result)
+	if write.request.Kind.HasOwnIdentity() {
+		s.applyWriteOnce(write, version, result)
 	} else {
-		s.applyPaymentStep(request, keyHash, version, result)
+		s.applyPaymentStep(&write.request, write.keyHash, version, result)
 	}
 	s.outcomes.EndCheck()
 }

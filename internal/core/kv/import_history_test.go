@@ -16,9 +16,16 @@ func beginImport(t *testing.T, shard *kvtest.Shard, arguments command.BeginImpor
 	return state
 }
 
+func beginTrackedRun(t *testing.T, shard *kvtest.Shard, id command.ImportRunID) (startVersion uint64) {
+	t.Helper()
+	return beginImport(t, shard, command.BeginImportArguments{RunID: id, Tracking: command.TrackingBegins}).StartVersion
+}
+
 // expectAbsentKeyReasons imports a missing key under each policy. reason is that of command.AbsentRefused.
 func expectAbsentKeyReasons(t *testing.T, shard *kvtest.Shard, reason command.Reason) {
 	t.Helper()
+	runID := command.ImportRunID(1000 + shard.Index)
+	startVersion := beginTrackedRun(t, shard, runID)
 	shard.ReloadStore(t)
 	reasons := [...]command.Reason{command.AbsentRefused: reason, command.AbsentCreated: command.ReasonNone}
 	if reason != command.ReasonNone {
@@ -26,10 +33,15 @@ func expectAbsentKeyReasons(t *testing.T, shard *kvtest.Shard, reason command.Re
 	}
 	for policy, expected := range reasons {
 		key := string(kvtest.FormatAccountKey(int(shard.Index)))
-		if result := shard.ImportKey(command.ImportArguments{Absent: command.AbsentPolicy(policy)}, key, "5"); result.Reason != expected || !result.Status.IsDefinite() {
+		arguments := command.ImportArguments{Absent: command.AbsentPolicy(policy)}
+		if arguments.Absent == command.AbsentCreated {
+			arguments.TrackedStartVersion = startVersion
+		}
+		if result := shard.ImportKey(arguments, key, "5"); result.Reason != expected || !result.Status.IsDefinite() {
 			t.Errorf("policy %d gave %+v, expected the reason %v", policy, result, expected)
 		}
 	}
+	beginImport(t, shard, command.BeginImportArguments{RunID: runID, ExpectedStartVersion: startVersion, Tracking: command.TrackingEnds})
 }
 
 func TestMissingKeyIsRefusedAfterDeletionWithoutTombstone(t *testing.T) {
@@ -109,4 +121,41 @@ func TestImportRunsAreBounded(t *testing.T) {
 	if view.Digest() != digest {
 		t.Error("a run modified a live view")
 	}
+}
+
+func TestTrackedRunCreatesNoKeyDeletedSinceItsStart(t *testing.T) {
+	shard := kvtest.NewShard()
+	deleteUnnamedKey := func(key string) {
+		shard.OverwriteKey([]byte(key), []byte("5"))
+		shard.DeleteKey([]byte(key))
+	}
+	expectRow := func(startVersion uint64, key string, expected command.Reason) {
+		t.Helper()
+		shard.ReloadStore(t)
+		result := shard.ImportKey(command.ImportArguments{Absent: command.AbsentCreated, TrackedStartVersion: startVersion}, key, "5")
+		if result.Reason != expected || !result.Status.IsDefinite() {
+			t.Errorf("the row of %s gave %+v, expected the reason %v", key, result, expected)
+		}
+	}
+	deleteUnnamedKey("before")
+	finished := beginTrackedRun(t, shard, 1)
+	abandoned := beginTrackedRun(t, shard, 2)
+	deleteUnnamedKey("during")
+	expectRow(finished, "before", command.ReasonNone)
+	expectRow(finished, "during", command.ReasonDeleted)
+
+	beginImport(t, shard, command.BeginImportArguments{RunID: 1, ExpectedStartVersion: finished, Tracking: command.TrackingEnds})
+	beginTrackedRun(t, shard, 1) // a delayed copy
+	expectRow(finished, "new/1", command.ReasonPossiblyDeleted)
+	for index := range command.MaxTrackedDeletions - 1 {
+		deleteUnnamedKey(string(kvtest.FormatAccountKey(index)))
+	}
+	expectRow(abandoned, string(kvtest.FormatAccountKey(command.MaxTrackedDeletions-2)), command.ReasonDeleted)
+	expectRow(abandoned, "new/1", command.ReasonNone)
+
+	deleteUnnamedKey("untracked")
+	expectRow(abandoned, "untracked", command.ReasonPossiblyDeleted)
+	later := beginTrackedRun(t, shard, 3)
+	expectRow(abandoned, "untracked", command.ReasonPossiblyDeleted)
+	expectRow(later, "untracked", command.ReasonNone)
 }

@@ -33,7 +33,8 @@ func TestImportNeverRecreatesDeletedKey(t *testing.T) {
 		kvtest.AssertResult(t, shard.ImportKey(command.ImportArguments{Create: true}, key, "7"), command.Result{Version: shard.Index})
 	}
 	shard.DeleteKey([]byte("unnamed"))
-	kvtest.AssertResult(t, shard.ImportKey(command.ImportArguments{Absent: command.AbsentCreated}, "unnamed", "7"), command.Result{Version: shard.Index})
+	arguments := command.ImportArguments{Absent: command.AbsentCreated, TrackedStartVersion: beginTrackedRun(t, shard, 1)}
+	kvtest.AssertResult(t, shard.ImportKey(arguments, "unnamed", "7"), command.Result{Version: shard.Index})
 }
 
 func TestRestoreRefusesClientsUntilItFinishes(t *testing.T) {

@@ -10,8 +10,10 @@ import (
 )
 
 // applyWriteOnce executes a write, unless its request ID is expired or its identity already has a record.
-func (s *Store) applyWriteOnce(request *command.Command, keyHash, version uint64, result *command.Result) {
-	digest := s.outcomes.DigestRequest(request, keyHash)
+func (s *Store) applyWriteOnce(write *entry, version uint64, result *command.Result) {
+	request := &write.request
+	keyHash := write.keyHash
+	digest := s.outcomes.DigestHashedRequest(request, keyHash, write.identityHash)
 	// A restore can expire the timestamps of its own request IDs, and a repeat of one of its keys changes nothing.
 	isRestoredKey := request.Import.BackupID != 0 && s.legacy == nil
 	if !isRestoredKey && s.outcomes.RefuseExpiredRequestID(&digest, result) {
@@ -31,7 +33,7 @@ func (s *Store) applyWriteOnce(request *command.Command, keyHash, version uint64
 	case !found && request.Kind == command.Transfer:
 		s.payments.ApplyTransfer(request, digest, version, result)
 	case !found:
-		s.keys.ApplyWrite(request, keyHash, version, result)
+		s.applyKeyWrite(request, keyHash, version, result)
 		if result.Status.IsDefinite() {
 			var value []byte
 			if s.legacy != nil {
@@ -39,7 +41,7 @@ func (s *Store) applyWriteOnce(request *command.Command, keyHash, version uint64
 			}
 			s.outcomes.RecordOutcome(&digest, outcome.First{Fingerprint: digest.Fingerprint, Reason: result.Reason, Version: result.Version, Balance: result.Balance}, value)
 		}
-	case first.Reason != command.ReasonCanceled && first.Fingerprint != digest.Fingerprint:
+	case first.Reason != command.ReasonCanceled && s.outcomes.HasOtherArguments(request, &digest, &first):
 		outcome.RefuseReuse(request, result)
 	case isPending:
 		s.payments.ReportTransfer(digest.Identity, payment.RelationSame, result)
@@ -55,6 +57,20 @@ func (s *Store) applyWriteOnce(request *command.Command, keyHash, version uint64
 		if request.Transfer.HoldTimeoutMs > 0 {
 			result.ExpiresAtMs = s.payments.FindExpiresAtMs(digest.Identity)
 		}
+	}
+}
+
+// applyKeyWrite executes a write of one key whose identity has no record, and records nothing.
+func (s *Store) applyKeyWrite(request *command.Command, keyHash, version uint64, result *command.Result) {
+	switch {
+	case request.Import.IsAccount:
+		s.payments.ApplyAccountImport(request, keyHash, version, result)
+	case request.Kind == command.CreateAccount:
+		s.payments.ApplyCreateAccount(request, keyHash, version, result)
+	case request.Kind == command.UpdateAccount:
+		s.payments.GetLedger().ApplyUpdateAccount(request, keyHash, version, result)
+	default:
+		s.keys.ApplyWrite(request, keyHash, version, result)
 	}
 }
 

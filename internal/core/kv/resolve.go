@@ -22,9 +22,10 @@ func (s *Store) applyResolve(request *command.Command, keyHash, version uint64, 
 }
 
 // hasOtherArguments reports that the identity of write has the record of another write, whose outcome is not its own.
-// A cancellation applies to any arguments, and a lost outcome belongs to none.
+// A cancellation applies to any arguments, a lost outcome belongs to none, and an ambiguous record may be another key's.
 func (s *Store) hasOtherArguments(write *command.Command, keyHash uint64) bool {
 	digest := s.outcomes.DigestRequest(write, keyHash)
 	first, _, found, _ := s.outcomes.FindEarlierWrite(digest, write.FirstSentMs)
-	return found && first.Reason != command.ReasonCanceled && first.Reason != command.ReasonExpired && first.Fingerprint != digest.Fingerprint
+	return found && first.Reason != command.ReasonCanceled && first.Reason != command.ReasonExpired &&
+		!s.payments.IsAmbiguous(&digest, write.Key) && s.outcomes.HasOtherArguments(write, &digest, &first)
 }

@@ -5,7 +5,6 @@ package kv
 import (
 	"encoding/binary"
 	"maps"
-	"math"
 	"slices"
 
 	"bunting.example/wqkv/internal/base/codec"
@@ -14,16 +13,16 @@ import (
 )
 
 // restoreCursors has the cursor of each stream that has delivered a batch. It is empty unless a restore is in progress.
-type restoreCursors map[uint16]command.RestoreCursor
+type restoreCursors map[command.RestoreStream]command.RestoreCursor
 
 // restoreBatch adds the records of request if they are the next of their stream, and reports whether they are well formed.
-func (s *Store) restoreBatch(request *command.RestoreArguments, shardCount uint32, result *command.Result) bool {
+func (s *Store) restoreBatch(request *command.RestoreArguments, shardCount uint32, version uint64, result *command.Result) bool {
 	batch, err := command.DecodeRestoreBatch(request.Records)
 	if err != nil {
 		return false
 	}
 	if batch.Previous == s.restoreCursors[batch.Stream] {
-		if !s.restoreRecords(batch.Records, request, shardCount) {
+		if !s.restoreRecords(batch.Records, request, shardCount, version) {
 			return false
 		}
 		s.restoreCursors[batch.Stream] = batch.ComputeCursor()
@@ -43,7 +42,7 @@ func (c restoreCursors) yieldSection(yield stateformat.YieldSection) bool {
 
 func (c restoreCursors) loadSection(fields *codec.Reader) {
 	for fields.Len() > 0 {
-		stream := uint16(fields.Count(math.MaxUint16))
+		stream := command.ReadRestoreStream(fields)
 		c[stream] = command.RestoreCursor(fields.Uint64())
 	}
 }

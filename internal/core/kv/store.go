@@ -74,25 +74,36 @@ func (s *Store) GetHistory() *history.State { return &s.history }
 // valid until the next call on s. keyHash must be command.HashEncodedKey(encoded).
 // A malformed entry changes nothing and gives StatusInvalid.
 func (s *Store) Apply(index uint64, encoded []byte, keyHash uint64, result *command.Result) {
+	var logged entry
+	logged.decode(encoded, keyHash)
+	s.applyEntry(index, &logged, result)
+}
+
+func (s *Store) applyEntry(index uint64, logged *entry, result *command.Result) {
 	*result = command.Result{}
-	var request command.Command
-	if request.Decode(encoded) != nil || request.Kind.IsRead() {
+	request := &logged.request
+	keyHash := logged.keyHash
+	if !logged.isWellFormed {
 		result.SetError(command.StatusInvalid, "log entry is not a well-formed write command")
 		return
 	}
-	s.noteEntry(index, &request)
+	s.noteEntry(index, request)
 	if request.Kind == command.SetVersion {
 		s.applySetVersion(index, request.GetSetVersion())
 		return
 	}
 	s.noteHistory()
-	s.history.SetTime(request.GetTimeMs(encoded))
+	s.history.SetTime(request.GetTimeMs(logged.encoded))
 	switch {
 	case !keys.IsWithinLimits(request.Key, request.Value) || len(request.Transfer.Destination) > command.MaxKeyBytes || request.CheckAnnotation() != nil ||
 		request.Kind == command.Fence && request.GetFence().VersionFloor > command.MaxVersionFloor:
 		result.SetError(command.StatusInvalid, "key, value or version floor exceeds its limit")
+	case s.legacy != nil && request.NeedsLedger():
+		refuseBeforeVersion5(result)
+	case request.Kind == command.SetDefaultAsset:
+		s.payments.GetLedger().ApplySetDefaultAsset(request.Value)
 	case request.Kind == command.Restore:
-		s.applyRestoreStep(new(request.GetRestore()), request.ShardCount, result)
+		s.applyRestoreStep(new(request.GetRestore()), request.ShardCount, index+s.versionOffset, result)
 	case request.Kind == command.Expire:
 		expire := request.GetExpire()
 		s.outcomes.ExpireOutcomes(expire.HorizonMs, expire.KeepsGaps)
@@ -110,19 +121,19 @@ func (s *Store) Apply(index uint64, encoded []byte, keyHash uint64, result *comm
 		s.payments.ApplyStamp(request.GetStamp().UnixMs)
 	case request.Kind == command.Freeze || request.Kind == command.AddFile || request.Kind == command.DropFile,
 		request.Kind == command.SetHistory || request.Kind == command.FreezeHistory:
-		s.applyArchiveStep(&request, result)
+		s.applyArchiveStep(request, result)
 	case request.Import.BackupID != s.restore.getActiveID():
 		s.refuseForRestore(result)
 	case request.NeedsCheck():
-		s.applyCheckedWrite(&request, command.PeekCheck(encoded), keyHash, index+s.versionOffset, result)
+		s.applyCheckedWrite(logged, index+s.versionOffset, result)
 	case request.Kind.HasOwnIdentity():
-		s.applyWriteOnce(&request, keyHash, index+s.versionOffset, result)
+		s.applyWriteOnce(logged, index+s.versionOffset, result)
 	case request.Kind == command.BeginImport:
 		s.applyBeginImport(request.GetBeginImport(), index+s.versionOffset, result)
 	case request.Kind == command.Snapshot:
 		s.applySnapshotStep(index, request.Value, result)
 	default:
-		s.applyPaymentStep(&request, keyHash, index+s.versionOffset, result)
+		s.applyPaymentStep(request, keyHash, index+s.versionOffset, result)
 	}
 }
 
@@ -134,6 +145,14 @@ func (s *Store) applyPaymentStep(request *command.Command, keyHash, version uint
 		s.payments.ApplyClosing(request, keyHash, version, result)
 	case command.Credit:
 		s.payments.ApplyCredit(request, keyHash, version, s.savepoints.number, result)
+	case command.Prepare:
+		s.payments.GetLedger().ApplyPrepare(request, keyHash, version, s.savepoints.number, result)
+	case command.Finish:
+		s.payments.ApplyFinish(request, keyHash, version, s.savepoints.number, result)
+	case command.Inquire:
+		s.payments.GetLedger().ApplyInquire(request, result)
+	case command.SettleDecisions:
+		s.payments.GetLedger().ApplySettleDecisions(request)
 	case command.Settle:
 		s.payments.ApplySettle(request.Value)
 	case command.Refund:
@@ -154,7 +173,7 @@ func (s *Store) applyPaymentStep(request *command.Command, keyHash, version uint
 	}
 }
 
-// Read executes a Get or a Scan, with the same conventions as Apply.
+// Read executes a Get, a Scan, a GetAccount or a ListHolds, with the same conventions as Apply.
 func (s *Store) Read(encoded []byte, keyHash uint64, result *command.Result) {
 	*result = command.Result{}
 	var request command.Command
@@ -163,6 +182,10 @@ func (s *Store) Read(encoded []byte, keyHash uint64, result *command.Result) {
 		result.SetError(command.StatusInvalid, "request is not a well-formed read command")
 	case s.restore.getActiveID() != 0:
 		s.refuseForRestore(result)
+	case request.Kind == command.GetAccount:
+		s.payments.GetLedger().ReadAccount(keyHash, request.Key, result)
+	case request.Kind == command.ListHolds:
+		s.payments.ReadHolds(&request, keyHash, result)
 	case request.Kind == command.Scan:
 		result.Value = s.keys.ReadPage(request.Key, request.Scan.Cursor, int(request.Scan.Limit))
 	default:
@@ -195,3 +218,6 @@ func (s *Store) Stats() Stats {
 func (s *Store) NeedsSecret(candidate secret.Range) bool {
 	return len(s.secrets.ListGaps(candidate)) > 0
 }
+
+// ConvertToVersion returns the version of the entry at index, if no Fence comes first.
+func (s *Store) ConvertToVersion(index uint64) uint64 { return index + s.versionOffset }

@@ -109,7 +109,7 @@ func TestKeysWithoutSecretCountAsImportedAtVersion5(t *testing.T) {
 	shard.Execute(kvtest.BuildSetVersion())
 	shard.DeleteKey([]byte("old"))
 	shard.DeleteKey([]byte("new"))
-	arguments := command.ImportArguments{Absent: command.AbsentCreated} // only a tombstone refuses it
+	arguments := command.ImportArguments{Absent: command.AbsentCreated, TrackedStartVersion: beginTrackedRun(t, shard, 1)} // only a tombstone refuses it
 	kvtest.AssertResult(t, shard.ImportKey(arguments, "old", "1"), command.Result{Status: command.StatusRejected, Reason: command.ReasonDeleted})
 	if shard.ImportKey(arguments, "new", "1").Reason != command.ReasonNone {
 		t.Error("a key from after the SetVersion has left a tombstone")

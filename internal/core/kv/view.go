@@ -90,7 +90,7 @@ func (s *View) Range(visit func(key, value []byte, version uint64) bool) {
 // hashes of the records, so it does not depend on their order or their pages.
 func (s *View) Digest() uint64 {
 	s.assertLive()
-	var encoded []byte
+	encoded := make([]byte, 0, 256)
 	for _, field := range []uint64{s.Keys.SumHashes(), s.Outcomes.SumHashes(), uint64(s.Outcomes.GetHorizonMs()), s.versionOffset} {
 		encoded = codec.AppendUint64(encoded, field)
 	}
@@ -108,3 +108,8 @@ func (s *View) assertLive() {
 
 // HasSecrets reports that the view's records need protocol version 4.
 func (s *View) HasSecrets() bool { return len(s.secrets) > 0 }
+
+// HasLedgerState reports that the shard has had an account or a part in a payment with votes, which earlier releases cannot copy.
+func (s *View) HasLedgerState() bool {
+	return s.Payments.Ledger.IsUsed() || s.Payments.HasHoldWithLegs()
+}

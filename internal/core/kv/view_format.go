@@ -53,7 +53,7 @@ func (s *View) WriteTo(output io.Writer) (int64, error) {
 		return writer.CountBytes(), errReleased
 	}
 	writer.WriteFields()
-	err := writer.Flush()
+	err := writer.Finish()
 	return writer.CountBytes(), err
 }
 

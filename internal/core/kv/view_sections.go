@@ -31,6 +31,7 @@ func (s *View) iterateSections(yield stateformat.YieldSection) {
 		s.yieldArchive,
 		s.Payments.YieldTransit,
 		s.Payments.YieldHolds,
+		s.Payments.Ledger.YieldSections,
 		s.History.YieldSections,
 	} {
 		if !yieldPart(yield) {

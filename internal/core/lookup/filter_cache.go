@@ -23,6 +23,7 @@ type filterCache struct {
 	shardsByID, shardList []*shardFilters
 	// hasChanged means that some catalog has changed since the last rebalance.
 	hasChanged bool
+	offered    offeredFilters
 }
 
 // shardFilters is one shard's part of the cache.
@@ -42,13 +43,6 @@ type shardFilters struct {
 	// failureCount counts the failed loads since the last success. No load starts before retryAt.
 	failureCount int
 	retryAt      time.Duration
-}
-
-// getFilterBytes is an upper bound of the filter's size in memory. Whole pages would overstate that of a small file,
-// and the young runs of a node with many shards would no longer fit their shares.
-func getFilterBytes(file *archive.Descriptor) int64 {
-	const maxBytesPerRecord, maxFixedBytes = 3, 384
-	return min(file.GetFileBytes()-file.GetFilterOffset(), maxBytesPerRecord*int64(file.RecordCount)+maxFixedBytes)
 }
 
 // findShard returns nil for a shard that has never had a file on this node.
@@ -94,7 +88,7 @@ func (c *filterCache) setCatalog(id quorum.ShardID, catalog *archive.Catalog) {
 	shard.catalog = *catalog
 	shard.totalBytes = 0
 	for file := range catalog.ListFiles(archive.AllHashes) {
-		shard.totalBytes += getFilterBytes(file)
+		shard.totalBytes += file.BoundFilterBytes()
 	}
 	shard.nextBytes = 0
 	shard.retryAt = 0
@@ -117,7 +111,7 @@ func (c *filterCache) rebalance(host Host) {
 	for _, shard := range byDemand {
 		allowanceBytes := int64(float64(remainingBytes) * (float64(shard.shareBytes) / float64(remainingShares)))
 		if allowanceBytes < shard.chosenBytes || allowanceBytes >= shard.nextBytes {
-			shard.chooseFilters(allowanceBytes)
+			shard.chooseFilters(allowanceBytes, &c.offered)
 		}
 		remainingBytes -= min(shard.totalBytes, allowanceBytes)
 		remainingShares -= shard.shareBytes
@@ -127,20 +121,22 @@ func (c *filterCache) rebalance(host Host) {
 func (s *shardFilters) getDemand() float64 { return float64(s.totalBytes) / float64(s.shareBytes) }
 
 // chooseFilters takes each file that still fits, newest first, and frees the filters of the others.
-func (s *shardFilters) chooseFilters(allowanceBytes int64) {
+func (s *shardFilters) chooseFilters(allowanceBytes int64, offered *offeredFilters) {
 	previous := s.filters
 	s.filters = make(map[*archive.Descriptor]archive.Filter, len(previous))
 	s.missing = nil
 	s.chosenBytes = 0
 	s.nextBytes = math.MaxInt64
 	for file := range s.catalog.ListFiles(archive.AllHashes) {
-		neededBytes := s.chosenBytes + getFilterBytes(file)
+		neededBytes := s.chosenBytes + file.BoundFilterBytes()
 		if neededBytes > allowanceBytes {
 			s.nextBytes = min(s.nextBytes, neededBytes)
 			continue
 		}
 		s.chosenBytes = neededBytes
 		if filter, ok := previous[file]; ok {
+			s.filters[file] = filter
+		} else if filter, ok := offered.takeFilter(file.Name); ok {
 			s.filters[file] = filter
 		} else {
 			s.missing = append(s.missing, file)

@@ -123,7 +123,7 @@ func (n *Node) GetStatus() Status {
 			status.FilterBytes += int64(filter.GetMemoryBytes())
 		}
 		for _, file := range shard.missing {
-			status.LoadingFilterBytes += getFilterBytes(file)
+			status.LoadingFilterBytes += file.BoundFilterBytes()
 		}
 	}
 	return status

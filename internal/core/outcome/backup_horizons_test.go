@@ -100,10 +100,18 @@ func TestRestoreWithoutHorizonsRefusesEarlierFirstSends(t *testing.T) {
 	forgotten := buildDated("forgotten", c.getTimeMs(), kvtest.BuildAdd("a", -1))
 	c.ExpectOutcome(forgotten, "applied")
 	c.passTime(kvtest.LifetimeMs)
+	future := buildDated("future", c.getTimeMs()+command.MaxRequestIDLead.Milliseconds()-1, kvtest.BuildAdd("a", -1))
+	c.ExpectOutcome(future, "applied")
 	step := command.RestoreArguments{Step: command.RestoreHorizons, BackupID: 1, HorizonMs: c.getTimeMs(), RetentionMs: kvtest.RetentionMs}
 	c.RestoreInto(1, step.BuildCommand())
 	c.ExpectOutcome(forgotten, "expired")
-	c.ExpectOutcome(buildDated("future", c.getTimeMs()+command.MaxRequestIDLead.Milliseconds()-1, kvtest.BuildAdd("a", -1)), "expired")
+	c.ExpectOutcome(buildDated("lost", future.FirstSentMs, kvtest.BuildAdd("a", -1)), "expired")
+	c.ExpectOutcome(future, "applied")
+	c.passTime(command.MaxRequestIDLead.Milliseconds())
+	c.passTime(kvtest.LifetimeMs)
+	c.expectNoRecords()
+	c.ExpectOutcome(future, "expired")
+	c.ExpectValues("a", "998")
 }
 
 // The backup's record of a transfer that is credited and not settled has no time.

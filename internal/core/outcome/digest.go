@@ -2,13 +2,20 @@ package outcome
 
 import (
 	"encoding/binary"
+	"math"
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/secret"
 )
 
 // DigestRequest returns the keyed digest of request, unless its key has no secret, or its only record is from before that secret.
 func (s *State) DigestRequest(request *command.Command, keyHash uint64) Digest {
+	return s.DigestHashedRequest(request, keyHash, IdentityHash{})
+}
+
+// DigestHashedRequest is DigestRequest with the result of an earlier PrefetchIdentity of request.
+func (s *State) DigestHashedRequest(request *command.Command, keyHash uint64, earlier IdentityHash) Digest {
 	digest := Digest{
 		Identity:  Identity{KeyHash: keyHash, check: binary.BigEndian.Uint32(request.RequestID[12:]) << 3},
 		RequestMs: request.RequestID.UnixMilli(),
@@ -24,8 +31,10 @@ func (s *State) DigestRequest(request *command.Command, keyHash uint64) Digest {
 	if keySecret == nil {
 		return s.unkeyed.DigestRequest(*request, digest)
 	}
-	s.scratch = AppendIdentityInput(s.scratch[:0], request)
-	digest.Hash = keySecret.HashBytes(s.scratch)
+	digest.Hash = earlier.hash
+	if earlier.secret != keySecret {
+		digest.Hash = s.hashIdentity(request, keySecret)
+	}
 	if s.mayHaveUnkeyedRecords {
 		if unkeyed, ok := s.unkeyed.FindDigest(*request, digest); ok {
 			unkeyed.IsUnkeyedMatch = s.legacy == nil
@@ -37,10 +46,24 @@ func (s *State) DigestRequest(request *command.Command, keyHash uint64) Digest {
 	return digest
 }
 
+// HasOtherArguments reports whether first, the record of digest, is that of a write with other arguments than request.
+// A hold from before protocol version 4 keeps its unkeyed fingerprint when a closing gives it a keyed identity.
+func (s *State) HasOtherArguments(request *command.Command, digest *Digest, first *First) bool {
+	if first.Fingerprint == digest.Fingerprint {
+		return false
+	}
+	mayBeEarlierHold := request.Transfer.HoldTimeoutMs > 0 && first.Fingerprint <= math.MaxUint32
+	return !mayBeEarlierHold || first.Fingerprint != s.unkeyed.DigestRequest(*request, *digest).Fingerprint
+}
+
 // HashKeyedIdentity returns the Identity.Hash that request has under its key's secret, which must exist.
 func (s *State) HashKeyedIdentity(request *command.Command, keyHash uint64) uint64 {
+	return s.hashIdentity(request, s.secrets.FindSecret(keyHash))
+}
+
+func (s *State) hashIdentity(request *command.Command, keySecret *secret.Secret) uint64 {
 	s.scratch = AppendIdentityInput(s.scratch[:0], request)
-	return s.secrets.FindSecret(keyHash).HashBytes(s.scratch)
+	return keySecret.HashBytes(s.scratch)
 }
 
 // AppendIdentityInput appends what Identity.Hash covers.
@@ -55,13 +78,15 @@ func appendIdentityFields(dst []byte, id command.RequestID, key []byte) []byte {
 // AppendArguments appends what Digest.Fingerprint covers.
 // It encodes the decoded fields again, because a varint has several encodings. It omits those in which two
 // attempts of a write can differ: the flags outside keptFlags, the shard count across a restore, the times, the text
-// of the idempotency key, and the metadata of a closing.
+// of the idempotency key, and the metadata and the scope of a closing.
 func AppendArguments(dst []byte, request *command.Command, keptFlags command.Flags, valueHash uint64) []byte {
 	arguments := *request
 	arguments.Value, arguments.Flags, arguments.ShardCount, arguments.FirstSentMs, arguments.Transfer.ClockMs = nil, request.Flags&keptFlags, 0, 0, 0
 	arguments.IdempotencyKey = nil
+	arguments.Votes = nil
 	if request.Kind.IsClosing() {
 		arguments.Metadata = nil
+		arguments.Scope = nil
 	}
 	return codec.AppendUint64(arguments.AppendTo(dst), valueHash)
 }

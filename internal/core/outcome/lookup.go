@@ -128,6 +128,10 @@ func (s *State) HasClosing(id Identity) bool {
 	return found
 }
 
+// RenewOutcome starts the retention of a retained outcome again. It needs no timestamp, since the first record has that.
+// It is for protocol version 5.
+func (s *State) RenewOutcome(id Identity, first First) { s.addToTail(id, first, 0) }
+
 // RetainOutcome keeps first for idempotency_retention, whatever kind of identity digest has.
 func (s *State) RetainOutcome(digest *Digest, first First) {
 	if s.legacy != nil {

@@ -118,8 +118,11 @@ const Retained = -1
 type First struct {
 	Fingerprint uint64
 	Reason      command.Reason
-	Version     uint64
-	Balance     int64
+	FailedLeg   command.FailedLeg
+	// IsHold marks the outcome of an applied Hold, which says nothing of the money without that of its closing. It needs protocol version 5.
+	IsHold  bool
+	Version uint64
+	Balance int64
 }
 
 // FillResult overwrites result with the answer that o stands for.
@@ -129,14 +132,19 @@ func (o First) FillResult(result *command.Result) {
 		result.SetError(command.StatusExpired, "the outcome of the transfer was lost in a rollback; it may have been applied")
 	} else if o.Reason != command.ReasonNone {
 		result.Status = command.StatusRejected
+		result.SetFailedLeg(o.FailedLeg)
 	}
 }
 
 const (
 	// wideFingerprintBit, in the byte of the reason, announces the high half of the fingerprint. It needs protocol version 4.
 	wideFingerprintBit = 0x80
+	// failedLegMark, in place of the reason, announces the reason and FailedLeg after the fingerprint. It needs protocol version 5.
+	failedLegMark = 121
+	// holdMark, in place of the reason, stands for no reason and IsHold.
+	holdMark = 122
 	// MaxFieldBytes bounds what First.AppendFields appends.
-	MaxFieldBytes = 1 + 4 + 2*binary.MaxVarintLen64
+	MaxFieldBytes = 3 + 4 + 2*binary.MaxVarintLen64
 )
 
 // AppendTo appends the encoding of o.
@@ -149,10 +157,19 @@ func ReadFirst(reader *codec.Reader) First { return ReadFields(readUint32(reader
 
 // AppendFields appends all but the low half of the fingerprint.
 func (o First) AppendFields(dst []byte) []byte {
+	reason := byte(o.Reason)
+	if o.FailedLeg != 0 {
+		reason = failedLegMark
+	} else if o.IsHold {
+		reason = holdMark
+	}
 	if highHalf := uint32(o.Fingerprint >> 32); highHalf == 0 {
-		dst = append(dst, byte(o.Reason))
+		dst = append(dst, reason)
 	} else {
-		dst = binary.LittleEndian.AppendUint32(append(dst, byte(o.Reason)|wideFingerprintBit), highHalf)
+		dst = binary.LittleEndian.AppendUint32(append(dst, reason|wideFingerprintBit), highHalf)
+	}
+	if o.FailedLeg != 0 {
+		dst = append(dst, byte(o.Reason), byte(o.FailedLeg))
 	}
 	return binary.AppendVarint(binary.AppendUvarint(dst, o.Version), o.Balance)
 }
@@ -163,7 +180,18 @@ func ReadFields(lowHalf uint32, reader *codec.Reader) First {
 	if reason&wideFingerprintBit != 0 {
 		fingerprint |= uint64(readUint32(reader)) << 32
 	}
-	return First{fingerprint, command.Reason(reason &^ wideFingerprintBit), reader.Uvarint(), reader.Varint()}
+	first := First{Fingerprint: fingerprint, Reason: command.Reason(reason &^ wideFingerprintBit)}
+	switch first.Reason {
+	case failedLegMark:
+		first.Reason = command.Reason(reader.Byte())
+		first.FailedLeg = command.FailedLeg(reader.Count(command.MaxLegs))
+	case holdMark:
+		first.Reason = command.ReasonNone
+		first.IsHold = true
+	}
+	first.Version = reader.Uvarint()
+	first.Balance = reader.Varint()
+	return first
 }
 
 // appendOutcomePrefix appends all of an outcome except its value of valueBytes, which must follow.

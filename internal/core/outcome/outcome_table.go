@@ -129,15 +129,20 @@ func (t *outcomeTable) findBucket(number int64) (index int, found bool) {
 	})
 }
 
-// findOutcome returns the outcome with the identity of digest, or nil.
-func (t *outcomeTable) findOutcome(digest *Digest) storedOutcome {
-	index, found := t.findBucket(digest.RequestMs / bucketWidthMs)
+// findSegment returns the segment for the identity hash of a request ID with the timestamp requestMs, or nil.
+func (t *outcomeTable) findSegment(requestMs int64, hash uint64) *segment {
+	index, found := t.findBucket(requestMs / bucketWidthMs)
 	if !found {
 		return nil
 	}
 	segments := t.buckets[index].segments
-	candidates := &segments[linearhash.FindSegmentIndex(digest.Hash, len(segments))]
-	if candidates.filter != nil && !candidates.filter.mayContain(digest.Hash) {
+	return &segments[linearhash.FindSegmentIndex(hash, len(segments))]
+}
+
+// findOutcome returns the outcome with the identity of digest, or nil.
+func (t *outcomeTable) findOutcome(digest *Digest) storedOutcome {
+	candidates := t.findSegment(digest.RequestMs, digest.Hash)
+	if candidates == nil || candidates.filter != nil && !candidates.filter.mayContain(digest.Hash) {
 		return nil
 	}
 	for current := range iterateOutcomes(candidates.data) {

@@ -47,7 +47,7 @@ func reloadBuckets(t *testing.T, state *State) *State {
 	writer := stateformat.NewBlockWriter(&stream)
 	view.WriteBuckets(writer)
 	reloaded := NewState(state.secrets)
-	err := errors.Join(writer.Flush(), reloaded.ReadBuckets(stateformat.NewBlockReader(&stream), int64(view.CountBuckets()), view.GetHorizonMs()))
+	err := errors.Join(writer.Finish(), reloaded.ReadBuckets(stateformat.NewBlockReader(&stream), int64(view.CountBuckets()), view.GetHorizonMs()))
 	if err != nil {
 		t.Fatal(err)
 	}

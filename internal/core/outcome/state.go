@@ -17,7 +17,10 @@ import (
 type OpenWrites interface {
 	// FindTransferOutcome returns the outcome that the transfer in transit with the identity id has if it succeeds.
 	FindTransferOutcome(id Identity) (first First, found bool)
+	// PrefetchTransfer prepares the FindTransferOutcome of an identity with identityHash.
+	PrefetchTransfer(identityHash uint64)
 	// FindHoldOutcome returns the outcome of the write that opened the hold with the identity id, while that is open.
+	// It does the same for a payment with a decision, which may outlast the record of its outcome.
 	FindHoldOutcome(id Identity) (first First, found bool)
 	// IterateTransferIdentities yields the identity of each transfer in transit, in the same order on every replica.
 	IterateTransferIdentities() iter.Seq[Identity]

@@ -13,6 +13,7 @@ import (
 	"unsafe"
 
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/prefetch"
 	"bunting.example/wqkv/internal/base/sliceutil"
 	"bunting.example/wqkv/internal/core/archive"
 )
@@ -149,6 +150,7 @@ func (t *tail) appendEncoded(encoded []byte) uint64 {
 		t.capacityBytes += int64(cap(chunk))
 	}
 	t.log[last] = append(chunk, encoded...)
+	prefetch.Append(t.log[last], 4*len(encoded))
 	return uint64(last<<chunkBits + len(chunk))
 }
 

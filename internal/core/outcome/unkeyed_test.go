@@ -29,6 +29,7 @@ func TestUnkeyedRecordAnswersNoOtherKey(t *testing.T) {
 		for _, write := range []command.Command{deposit, closed, open} {
 			write.Key = []byte(collidingKey)
 			c.ExpectOutcome(write, "expired")
+			c.ExpectOutcome(write.BuildResolve(), "expired")
 			for _, kind := range []command.Kind{command.Resolve, command.Capture, command.Void} {
 				c.ExpectOutcome(kvtest.DeriveCommand(kind, write, 0), "expired")
 			}
@@ -40,7 +41,12 @@ func TestUnkeyedRecordAnswersNoOtherKey(t *testing.T) {
 		c.AwaitOutcome(capture)
 		c.ReloadShard(0)
 		c.ExpectOutcome(capture, "applied")
-		c.Execute(open)
+		// The hold now has a keyed identity, and still the fingerprint of its release.
+		c.ExpectOutcome(open, "applied")
+		c.ExpectOutcome(open.BuildResolve(), "applied")
+		open.Transfer.Amount++
+		c.ExpectOutcome(open, command.StatusReused.String())
+		c.ExpectOutcome(open.BuildResolve(), command.StatusReused.String())
 		c.ExpectValues(ownerKey, "1400", collidingKey, "1000", "b", "100")
 	})
 }

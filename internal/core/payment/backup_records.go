@@ -5,7 +5,6 @@ import (
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/command"
-	"bunting.example/wqkv/internal/core/keys"
 	"bunting.example/wqkv/internal/core/outcome"
 	"bunting.example/wqkv/internal/core/stateformat"
 )
@@ -35,7 +34,7 @@ func (t *Transfer) ComputeProof() uint64 {
 
 // CanCredit reports whether a destination with value, which is nil for an absent key, accepts t.
 func (t *Transfer) CanCredit(value []byte) bool {
-	balance, isBalance := keys.ParseBalance(value)
+	balance, isBalance := command.ParseBalance(value)
 	return isBalance && balance <= math.MaxInt64-t.Amount
 }
 
@@ -70,6 +69,9 @@ func ReadRecord(kind stateformat.RecordKind, reader *codec.Reader) (decoded Reco
 	case stateformat.DatedHoldRecord:
 		decoded.hold = *readHoldWithExpiresAt(reader)
 		decoded.epoch = earlierEpoch // no clock of this cluster has measured the time since the backup
+	case stateformat.LegHoldRecord:
+		decoded.hold = *readHoldWithLegs(reader)
+		decoded.epoch = earlierEpoch
 	case stateformat.TransferRecord:
 		decoded.debit = readDebit(reader)
 		decoded.isTransfer = true
@@ -91,7 +93,7 @@ func (r *Record) GetTransfer() *Transfer {
 func (s *State) RestoreDebit(restored *Record, shardCount uint32) {
 	s.outcomes.CheckRestoredFingerprint(restored.Fingerprint)
 	switch {
-	case restored.isTransfer && s.transit.byIdentity[restored.Identity] == nil:
+	case restored.isTransfer && s.transit.findByIdentity(restored.Identity) == nil:
 		s.transit.addTransfer(restored.debit, findDestination(restored.To, shardCount))
 	case !restored.isTransfer && s.holds.byIdentity[restored.Identity] == nil:
 		s.holds.addHold(new(restored.hold))

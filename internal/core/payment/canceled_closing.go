@@ -32,7 +32,7 @@ func (s *State) ResolveClosing(closing *command.Command, keyHash, version uint64
 	}
 	open := s.findHold(closing)
 	// An amount above the hold's never applies, so it is no reason to cancel the other Captures.
-	if open != nil && closing.Capture.Amount <= open.Amount {
+	if open != nil && open.admitsAmounts(closing) {
 		marked := *open
 		marked.canceledClosings |= selectClosing(closing.Kind)
 		s.holds.replaceHold(open, &marked)

@@ -81,6 +81,9 @@ func (s *State) ApplyAdvance(request *command.AdvanceArguments) {
 	}
 }
 
+// GetStartDelayMs returns by how much a new hold's timeout would start after startMs.
+func (s *State) GetStartDelayMs(startMs int64) int64 { return s.clock.delayStartMs(startMs) - startMs }
+
 // GetClock returns the reading of the latest Advance.
 func (s *State) GetClock() Clock { return s.clock.logged }
 

@@ -57,7 +57,7 @@ func relateToCapture(request *command.Command, own, first uint64) Relation {
 	switch isWhole := first == markWholeCapture(first); {
 	case request.Kind == command.Void:
 		return RelationVoid
-	case own == first || isWhole && (request.Capture.Amount == 0 || markWholeCapture(own) == first):
+	case own == first || isWhole && (request.CapturesAll() || markWholeCapture(own) == first):
 		return RelationSame
 	}
 	return RelationOtherAmount
@@ -69,14 +69,14 @@ const (
 	maxRefundRetryMs = 10_000
 )
 
-func (s *State) openHold(debited debit, request *command.TransferArguments, result *command.Result) {
-	opened := &hold{debit: debited, timeoutMs: request.HoldTimeoutMs, expiresAtMs: request.ExpiresAtMs, epoch: s.clock.epoch}
+func (s *State) openHold(debited debit, legs []byte, request *command.TransferArguments, result *command.Result) {
+	opened := &hold{debit: debited, timeoutMs: request.HoldTimeoutMs, expiresAtMs: request.ExpiresAtMs, epoch: s.clock.epoch, legs: legs}
 	if request.ClockMs != 0 {
 		opened.deadlineMs = s.clock.delayStartMs(request.ClockMs) + opened.timeoutMs
 	}
 	s.holds.addHold(opened)
 	if debited.RequestMs != outcome.Retained {
-		s.outcomes.RecordOutcome(&debited.Digest, debited.getOutcome(), nil)
+		s.outcomes.RecordOutcome(&debited.Digest, s.buildHoldOutcome(opened), nil)
 	}
 	debited.getOutcome().FillResult(result)
 	result.ExpiresAtMs = opened.expiresAtMs
@@ -94,6 +94,10 @@ func (s *State) ApplyClosing(request *command.Command, keyHash, version uint64, 
 		closing.Fingerprint = digest.Fingerprint | 1
 	}
 	open := s.holds.byIdentity[digest.Identity]
+	// The leader has checked the scope only if the hold was applied before the proposal.
+	if open != nil && open.refuseOutsideScope(request, result) {
+		return
+	}
 	if open != nil && open.isDue(s.clock.logged.Ms) {
 		s.expireHold(open, version)
 		open = nil
@@ -105,7 +109,7 @@ func (s *State) ApplyClosing(request *command.Command, keyHash, version uint64, 
 	case open != nil && !isPending && request.Kind == command.Capture:
 		s.captureHold(open, request, closing, version, result)
 	case open != nil && !isPending:
-		s.returnHold(open, voidFingerprint, version, new(open.buildClosingCause(history.KindVoid, request))).FillResult(result)
+		s.returnHold(open, outcome.First{Fingerprint: voidFingerprint}, version, new(open.buildClosingCause(history.KindVoid, request))).FillResult(result)
 	case !isClosed && s.legacy != nil:
 		*result = s.legacy.CloseMissingHold(*request, digest)
 	case !isClosed:
@@ -152,6 +156,11 @@ func (s *State) closeMissingHold(closing *command.Command, digest outcome.Digest
 }
 
 func (s *State) captureHold(open *hold, request *command.Command, closing outcome.Digest, version uint64, result *command.Result) {
+	location := s.keys.FindKey(open.KeyHash, open.From)
+	if open.legs != nil || needsDecision(request, &location) {
+		s.decideCapture(open, request, &closing, &location, version, result)
+		return
+	}
 	captured, destination := open.debit, findDestination(open.To, request.ShardCount)
 	if request.Capture.Amount > open.Amount {
 		outcome.First{Reason: command.ReasonAmountExceedsHold}.FillResult(result)
@@ -159,13 +168,12 @@ func (s *State) captureHold(open *hold, request *command.Command, closing outcom
 	} else if !s.admitTransfer(destination, result) {
 		return
 	}
-	if captured.Digest = closing; request.Capture.Amount > 0 {
+	captured.Digest = closing
+	if request.Capture.Amount > 0 {
 		captured.Amount = request.Capture.Amount
 	}
 	if captured.Amount == open.Amount && (s.legacy == nil || s.legacy.MarksWholeCapture()) {
-		explicit := *request
-		explicit.Capture.Amount = open.Amount
-		captured.Fingerprint = markWholeCapture(s.outcomes.DigestRequest(&explicit, open.KeyHash).Fingerprint)
+		captured.Fingerprint = s.fingerprintWholeCapture(open, request)
 	}
 	s.closeHold(open)
 	cause := open.buildClosingCause(history.KindCapture, request)
@@ -181,18 +189,32 @@ func (s *State) closeHold(open *hold) {
 		invariant.Failf("a hold of %d is closed twice", open.Amount)
 	}
 	s.holds.removeHold(open)
-	s.outcomes.RetainOutcome(&open.Digest, open.getOutcome())
+	s.outcomes.RetainOutcome(&open.Digest, s.buildHoldOutcome(open))
+}
+
+// buildHoldOutcome returns the record of the opening of open. It can outlive that of the closing, which is in another table or file.
+func (s *State) buildHoldOutcome(open *hold) outcome.First {
+	first := open.getOutcome()
+	first.IsHold = s.legacy == nil
+	return first
 }
 
 func (s *State) expireHold(open *hold, version uint64) {
-	s.returnHold(open, expiryFingerprint, version, new(open.buildCause(history.KindHoldExpired)))
+	s.returnHold(open, outcome.First{Fingerprint: expiryFingerprint}, version, new(open.buildCause(history.KindHoldExpired)))
 }
 
-// returnHold closes a hold in favor of its source, and returns the outcome of that.
-func (s *State) returnHold(open *hold, fingerprint uint64, version uint64, cause *history.Cause) outcome.First {
+// returnHold closes a hold in favor of its payers. It completes first, the outcome of that, with the key's version and balance.
+func (s *State) returnHold(open *hold, first outcome.First, version uint64, cause *history.Cause) outcome.First {
+	if open.legs != nil {
+		return s.returnHoldWithLegs(open, first, version, cause)
+	}
+	return s.endHold(open, first, open.Amount, version, cause)
+}
+
+// endHold is returnHold for returnedAmount of the first key's part.
+func (s *State) endHold(open *hold, first outcome.First, returnedAmount int64, version uint64, cause *history.Cause) outcome.First {
 	s.closeHold(open)
-	first := outcome.First{Fingerprint: fingerprint}
-	first.Version, first.Balance = s.returnAmount(&open.debit, open.Amount, version, 0, cause)
+	first.Version, first.Balance = s.returnAmount(&open.debit, returnedAmount, version, 0, cause)
 	s.outcomes.RetainOutcome(&outcome.Digest{Identity: open.DeriveClosing(), RequestMs: outcome.Retained}, first)
 	return first
 }
@@ -203,6 +225,7 @@ func (s *State) returnAmount(debited *debit, amount int64, version uint64, lastR
 		invariant.Failf("%d returns from a debit of %d", amount, debited.Amount)
 	}
 	location := s.keys.FindKey(debited.KeyHash, debited.From)
+	s.ledger.AddHeldAmount(&location, -debited.Amount) // an account has no link's transfer, so debited is a hold of it
 	balance, reason := keys.BuildCredit(amount, true).Evaluate(&location)
 	switch {
 	case amount == 0:
@@ -249,6 +272,8 @@ func (s *State) ListReleases(limit int) (releases []command.Command) {
 // hold is immutable, except for heapIndex, which no view reads.
 type hold struct {
 	debit
+	// legs is nil for a hold with one leg; see hold_legs.go. One with several always has expiresAtMs.
+	legs      []byte
 	timeoutMs int64
 	// deadlineMs is on the shard's clock. If the hold's entry has no start, it is 0 until the next Advance, since the clock may be old when the hold opens.
 	deadlineMs int64

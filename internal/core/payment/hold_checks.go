@@ -31,11 +31,14 @@ func RefuseClosedHold(result *command.Result) {
 	result.SetError(command.StatusExpired, "the hold with this identity is closed, and its first outcome is forgotten: repeat its Capture or Void")
 }
 
-// RefuseClosing reports whether closing names the hold of another key, by an unkeyed identity, and then sets *result.
+// RefuseClosing reports whether closing names the hold of another key, by an unkeyed identity, or one outside its scope, and then sets *result.
 func (s *State) RefuseClosing(closing *command.Command, result *command.Result) bool {
 	open := s.findHold(closing)
-	if open == nil || bytes.Equal(open.From, closing.Key) {
+	if open == nil {
 		return false
+	}
+	if bytes.Equal(open.From, closing.Key) {
+		return open.refuseOutsideScope(closing, result)
 	}
 	result.SetError(command.StatusReused, "the identity was already used for a hold on another key with the same hash as `from`")
 	return true

@@ -73,7 +73,7 @@ func (s *View) yieldRestartedHolds(yield func(stateformat.Record) bool, minClock
 	var encoded []byte
 	var restarted hold
 	for _, open := range s.holds {
-		restarted = hold{debit: open.debit, timeoutMs: open.timeoutMs}
+		restarted = hold{debit: open.debit, legs: open.legs, timeoutMs: open.timeoutMs}
 		restarted.RequestMs = outcome.Retained
 		if open.deadlineMs != 0 {
 			restarted.timeoutMs = max(open.deadlineMs-max(s.clock.logged.Ms, minClockMs), overdueTimeoutMs)
@@ -88,6 +88,8 @@ func (s *View) yieldRestartedHolds(yield func(stateformat.Record) bool, minClock
 
 func (h *hold) appendRecord(dst []byte) []byte {
 	switch {
+	case h.legs != nil:
+		return h.appendWithLegs(append(dst, byte(stateformat.LegHoldRecord)))
 	case h.expiresAtMs != 0:
 		return h.appendWithExpiresAt(append(dst, byte(stateformat.DatedHoldRecord)))
 	case h.legacyMarginMs != 0:

@@ -6,16 +6,19 @@ import (
 	"sort"
 
 	"bunting.example/wqkv/internal/base/sliceutil"
+	"bunting.example/wqkv/internal/core/ledger"
 	"bunting.example/wqkv/internal/core/outcome"
 )
 
 type holdTable struct {
 	byIdentity  map[outcome.Identity]*hold
 	byDeadline  holdHeap
+	byKey       ledger.KeyIndex[hold]
 	totals      debitTotals
 	refundCount int64
 	// undatedCount counts the holds for which hold.isUndated is true.
 	undatedCount int64
+	legHoldCount int64
 }
 
 func (t *holdTable) addHold(added *hold) {
@@ -24,18 +27,24 @@ func (t *holdTable) addHold(added *hold) {
 	}
 	t.byIdentity[added.Identity] = added
 	heap.Push(&t.byDeadline, added)
+	t.byKey.AddItem(added.KeyHash, added.getPosition(), added)
 	t.countHold(added, 1)
 }
 
 func (t *holdTable) removeHold(removed *hold) {
 	delete(t.byIdentity, removed.Identity)
 	heap.Remove(&t.byDeadline, removed.heapIndex)
+	t.byKey.ReplaceItem(removed.KeyHash, removed.getPosition(), removed, nil)
 	if t.countHold(removed, -1); len(t.byDeadline) == 0 {
 		*t = holdTable{} // a Go map never shrinks
 	}
 }
 
 func (t *holdTable) countHold(counted *hold, sign int64) {
+	if counted.legs != nil {
+		t.legHoldCount += sign
+		t.totals.dataBytes += sign * int64(len(counted.legs))
+	}
 	if t.totals.addDebit(&counted.debit, sign); counted.IsRefund() {
 		t.refundCount += sign
 	} else if counted.isUndated() {
@@ -47,6 +56,7 @@ func (t *holdTable) countHold(counted *hold, sign int64) {
 func (t *holdTable) replaceHold(original, changed *hold) {
 	t.countHold(original, -1)
 	t.countHold(changed, 1)
+	t.byKey.ReplaceItem(original.KeyHash, original.getPosition(), original, changed)
 	t.byIdentity[changed.Identity] = changed
 	t.byDeadline[changed.heapIndex] = changed
 	if changed.deadlineMs != original.deadlineMs {

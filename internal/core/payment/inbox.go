@@ -10,7 +10,7 @@ import (
 
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/history"
-	"bunting.example/wqkv/internal/core/keys"
+	"bunting.example/wqkv/internal/core/ledger"
 	"bunting.example/wqkv/internal/core/outcome"
 )
 
@@ -47,16 +47,10 @@ func computeProof(identityHash, toHash uint64, amount int64) creditAnswer {
 	return creditAnswer(xxh3.Hash(fields[:])).getProof()
 }
 
-var destinationReasons = [...]command.Reason{
-	command.ReasonNotFound:   command.ReasonDestinationNotFound,
-	command.ReasonOverflow:   command.ReasonDestinationOverflow,
-	command.ReasonNotANumber: command.ReasonDestinationNotANumber,
-}
-
 // ApplyCredit answers with StatusReused if the transfer has not been credited and never will be under
 // its sequence, and with StatusExpired if its answer may have been forgotten.
 func (s *State) ApplyCredit(request *command.Command, keyHash, version, snapshotNumber uint64, result *command.Result) {
-	link, delivery := s.transit.inboxes.findOrAddEnd(request.Credit.Delivery.Peer, inbox{}), request.Credit.Delivery
+	link, delivery := s.transit.inboxes.FindOrAddEnd(request.Credit.Delivery.Peer, inbox{}), request.Credit.Delivery
 	if delivery.Sequence < link.floor && delivery.StampMs <= link.getDoubtStampMs(delivery.Sequence) {
 		result.SetError(command.StatusExpired, "the source has already settled this transfer")
 		return
@@ -72,13 +66,17 @@ func (s *State) ApplyCredit(request *command.Command, keyHash, version, snapshot
 	}
 	if *answer == 0 {
 		location := s.keys.FindKey(keyHash, request.Key)
-		balance, reason := keys.BuildCredit(request.Credit.Amount, false).Evaluate(&location)
+		balance, reason := s.ledger.EvaluateLinkCredit(&location, request.Credit.Amount)
+		if reason == command.ReasonReserved {
+			ledger.RefuseReserved(result) // the reservation may be aborted, so the source sends the credit again
+			return
+		}
 		if reason == command.ReasonNone {
 			cause := history.Cause{Kind: history.KindTransferIn, Amount: request.Credit.Amount}
 			cause.Counterparty, cause.Origin = request.GetCreditOrigin()
 			s.keys.PutBalance(&location, request.Key, balance, version, &cause)
 		}
-		*answer = proof | creditAnswer(destinationReasons[reason]+1)
+		*answer = proof | creditAnswer(reason+1)
 	}
 	link.maxStampMs = max(link.maxStampMs, delivery.StampMs)
 	outcome.First{Reason: answer.getReason()}.FillResult(result)

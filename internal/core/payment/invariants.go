@@ -23,14 +23,14 @@ func (s *State) assertPayments() {
 // checkConsistency checks that the outboxes, the index and the totals have the same transfers.
 func (t *transitState) checkConsistency() error {
 	var totals debitTotals
-	stoppedCount := 0
-	for destination, link := range t.outboxes.iterateEnds {
+	var stoppedCount, stalledCount int
+	for destination, link := range t.outboxes.IterateEnds {
 		earlierCount := totals.count
 		for offset, unsettled := range link.transfers {
 			if unsettled == nil {
 				continue
 			}
-			if unsettled.Destination != destination || unsettled.Sequence != link.floor+uint64(offset) || t.byIdentity[unsettled.Identity] != unsettled {
+			if unsettled.Destination != destination || unsettled.Sequence != link.floor+uint64(offset) || t.findByIdentity(unsettled.Identity) != unsettled {
 				return fmt.Errorf("transfer %d to shard %d is not indexed, or is at sequence %d of the link to shard %d", unsettled.Sequence, unsettled.Destination, link.floor+uint64(offset), destination)
 			}
 			if unsettled.Suspension != command.SuspensionNone && !link.isStopped {
@@ -44,9 +44,15 @@ func (t *transitState) checkConsistency() error {
 		if link.isStopped {
 			stoppedCount++
 		}
+		if link.isStalled {
+			stalledCount++
+		}
 	}
-	if totals != t.totals || len(t.byIdentity) != int(totals.count) || stoppedCount != t.stoppedCount {
-		return fmt.Errorf("the outboxes have %+v and %d stopped links, expected %+v, %d indexed transfers and %d stopped links", totals, stoppedCount, t.totals, len(t.byIdentity), t.stoppedCount)
+	if stalledCount != t.stalledCount {
+		return fmt.Errorf("%d links are stalled, expected %d", stalledCount, t.stalledCount)
+	}
+	if totals != t.totals || t.byIdentity.Len() != int(totals.count) || stoppedCount != t.stoppedCount {
+		return fmt.Errorf("the outboxes have %+v and %d stopped links, expected %+v, %d indexed transfers and %d stopped links", totals, stoppedCount, t.totals, t.byIdentity.Len(), t.stoppedCount)
 	}
 	return nil
 }

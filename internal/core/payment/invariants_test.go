@@ -33,7 +33,7 @@ func TestBrokenInvariantsStopTheStore(t *testing.T) {
 			secrets := new(secret.Ranges)
 			state := NewState(keys.NewState(secrets, new(history.State)), outcome.NewState(secrets), nil)
 			sent := state.transit.addTransfer(debit{Digest: outcome.Digest{Identity: outcome.Identity{Hash: 1}}, Amount: 10}, 1)
-			state.openHold(debit{Digest: outcome.Digest{Identity: outcome.Identity{Hash: 2}, RequestMs: outcome.Retained}, Amount: 10}, &command.TransferArguments{HoldTimeoutMs: 5000}, new(command.Result))
+			state.openHold(debit{Digest: outcome.Digest{Identity: outcome.Identity{Hash: 2}, RequestMs: outcome.Retained}, Amount: 10}, nil, &command.TransferArguments{HoldTimeoutMs: 5000}, new(command.Result))
 			state.OpenView()
 			defer func() {
 				if failure := fmt.Sprint(recover()); !strings.HasPrefix(failure, invariant.Prefix) {

@@ -34,7 +34,7 @@ func (s *State) ApplySuspend(suspensions []byte) {
 		switch unsettled := s.FindTransfer(delivery.Peer, delivery.Sequence); {
 		case unsettled == nil || reader.Err() != nil || cause == command.SuspensionNone || unsettled.Suspension != command.SuspensionNone && !isOverriding:
 		case cause == command.SuspensionStalled:
-			s.transit.outboxes.findEnd(delivery.Peer).isStalled = true
+			s.transit.setStalled(delivery.Peer, true)
 		default:
 			suspended := *unsettled
 			suspended.Suspension = cause
@@ -120,6 +120,7 @@ func (t *transitState) resetLink(destination quorum.ShardID, epoch command.LinkE
 	if link.isStopped {
 		t.stoppedCount--
 	}
+	t.setStalled(destination, false)
 	*link = outbox{floor: epoch.GetFirstSequence()}
 	for _, undelivered := range unsettled {
 		t.addTransfer(undelivered.debit, destination)
@@ -128,10 +129,10 @@ func (t *transitState) resetLink(destination quorum.ShardID, epoch command.LinkE
 
 func (s *State) buildLinkReport() command.LinkReport {
 	report := command.LinkReport{StoppedCount: s.transit.stoppedCount, HighestEpoch: command.GetLinkEpoch(s.transit.resetFloor)}
-	for _, link := range s.transit.inboxes.iterateEnds {
+	for _, link := range s.transit.inboxes.IterateEnds {
 		report.HighestEpoch = max(report.HighestEpoch, command.GetLinkEpoch(link.floor))
 	}
-	for _, link := range s.transit.outboxes.iterateEnds {
+	for _, link := range s.transit.outboxes.IterateEnds {
 		report.HighestEpoch = max(report.HighestEpoch, command.GetLinkEpoch(link.floor))
 		for _, transfer := range link.transfers {
 			if transfer != nil && transfer.Suspension == command.SuspensionInDoubt && len(report.InDoubt) < command.MaxReportedTransfers {

@@ -2,54 +2,25 @@ package payment
 
 import (
 	"slices"
-	"unsafe"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/linktable"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
 // maxIdleLinkCapacity keeps a past burst from costing memory on thousands of links.
 const maxIdleLinkCapacity = 8
 
-// linkTable has one end of each used link, ordered by the shard at the other end. A pointer to an end is valid until the next addition.
-type linkTable[End outbox | inbox] struct {
-	peers []quorum.ShardID
-	ends  []End
-}
-
-func (t *linkTable[End]) findEnd(peer quorum.ShardID) *End {
-	if index, found := slices.BinarySearch(t.peers, peer); found {
-		return &t.ends[index]
-	}
-	return nil
-}
-
-func (t *linkTable[End]) findOrAddEnd(peer quorum.ShardID, initial End) *End {
-	index, found := slices.BinarySearch(t.peers, peer)
-	if !found {
-		t.peers, t.ends = slices.Insert(t.peers, index, peer), slices.Insert(t.ends, index, initial)
-	}
-	return &t.ends[index]
-}
-
-func (t *linkTable[End]) iterateEnds(yield func(quorum.ShardID, *End) bool) {
-	for index, peer := range t.peers {
-		if !yield(peer, &t.ends[index]) {
-			return
-		}
-	}
-}
-
-func (t *linkTable[End]) getMemoryBytes() int64 {
+// countLinkBytes returns about the memory of both tables of links.
+func (t *transitState) countLinkBytes() int64 {
 	// An idle end keeps an array of about two transfers or answers.
 	const arrayBytes = 16
-	var end End
-	return int64(cap(t.ends)*int(unsafe.Sizeof(end)+unsafe.Sizeof(quorum.ShardID(0))) + len(t.ends)*arrayBytes)
+	return t.outboxes.CountMemoryBytes() + t.inboxes.CountMemoryBytes() + int64(t.outboxes.Len()+t.inboxes.Len())*arrayBytes
 }
 
 // getOutbox returns a copy of the source's end of the link to destination.
 func (t *transitState) getOutbox(destination quorum.ShardID) outbox {
-	if link := t.outboxes.findEnd(destination); link != nil {
+	if link := t.outboxes.FindEnd(destination); link != nil {
 		return *link
 	}
 	if destination >= 1 && destination <= t.resetShardCount {
@@ -59,7 +30,11 @@ func (t *transitState) getOutbox(destination quorum.ShardID) outbox {
 }
 
 func (t *transitState) findOrAddOutbox(destination quorum.ShardID) *outbox {
-	return t.outboxes.findOrAddEnd(destination, t.getOutbox(destination))
+	link := t.outboxes.FindEnd(destination)
+	if link == nil {
+		link = t.outboxes.FindOrAddEnd(destination, t.getOutbox(destination))
+	}
+	return link
 }
 
 // compactOutboxes replaces the outboxes that have only been reset by resetFloor. It changes no result of getOutbox.
@@ -69,12 +44,12 @@ func (t *transitState) compactOutboxes() {
 	for link := t.getOutbox(1); link.floor > 0; link = t.getOutbox(shardCount + 1) {
 		shardCount, resetFloor = shardCount+1, max(resetFloor, command.GetLinkEpoch(link.floor).GetFirstSequence())
 	}
-	var kept linkTable[outbox]
+	var kept linktable.Table[outbox]
 	for _, peer := range t.listPeers() {
 		link := t.getOutbox(peer)
 		isImplied := link.floor == 0 || peer >= 1 && peer <= shardCount && link.floor == resetFloor
 		if !isImplied || len(link.transfers) > 0 || link.outboxFlags != (outboxFlags{}) {
-			kept.findOrAddEnd(peer, link)
+			kept.FindOrAddEnd(peer, link)
 		}
 	}
 	t.outboxes, t.resetFloor, t.resetShardCount = kept, resetFloor, shardCount
@@ -82,7 +57,13 @@ func (t *transitState) compactOutboxes() {
 
 // listPeers returns the shards with which a link was used or reset, in ascending order.
 func (t *transitState) listPeers() []quorum.ShardID {
-	peers := slices.Concat(t.outboxes.peers, t.inboxes.peers)
+	var peers []quorum.ShardID
+	for peer := range t.outboxes.IterateEnds {
+		peers = append(peers, peer)
+	}
+	for peer := range t.inboxes.IterateEnds {
+		peers = append(peers, peer)
+	}
 	for index := range t.resetShardCount {
 		peers = append(peers, index+1)
 	}

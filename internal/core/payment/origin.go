@@ -5,6 +5,7 @@ package payment
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/command"
@@ -13,17 +14,23 @@ import (
 
 // setKeys copies both keys and origin, unless that is nil, into one allocation.
 func (d *debit) setKeys(from, to []byte, origin *command.Origin) {
+	d.copyKeys(nil, from, to, origin)
+}
+
+// copyKeys is setKeys that overwrites buffer if that is large enough. It returns the buffer that it has used.
+func (d *debit) copyKeys(buffer, from, to []byte, origin *command.Origin) []byte {
 	size := len(to) + binary.MaxVarintLen16 + len(from)
 	if origin != nil {
 		size += command.MaxOriginFixedBytes + len(origin.IdempotencyKey) + len(origin.Metadata)
 	}
-	data := codec.AppendBytes(append(make([]byte, 0, size), to...), from)
+	data := codec.AppendBytes(append(slices.Grow(buffer[:0], size), to...), from)
 	d.To = data[:len(to):len(to)]
 	d.From = data[len(data)-len(from) : len(data) : len(data)]
 	d.creditOrigin = nil
 	if origin != nil {
 		d.creditOrigin = origin.AppendTo(data)[len(to):]
 	}
+	return data
 }
 
 // getOrigin returns zeros for a debit from before protocol version 5.

@@ -5,9 +5,11 @@ package payment
 
 import (
 	"iter"
+	"math"
 
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/keys"
+	"bunting.example/wqkv/internal/core/ledger"
 	"bunting.example/wqkv/internal/core/outcome"
 )
 
@@ -21,6 +23,7 @@ type RestoreStatus interface {
 type State struct {
 	holds   holdTable
 	transit transitState
+	ledger  *ledger.State
 	// writtenOff lists the transfers in doubt that a reset has ended, until an operator acknowledges them. Views share it.
 	writtenOff []command.ReportedTransfer
 	clock      holdClock
@@ -37,7 +40,7 @@ type State struct {
 
 // NewState returns a state without payments, and makes it the open writes of outcomes.
 func NewState(keyState *keys.State, outcomes *outcome.State, restore RestoreStatus) *State {
-	s := &State{keys: keyState, outcomes: outcomes, restore: restore}
+	s := &State{keys: keyState, outcomes: outcomes, restore: restore, ledger: ledger.NewState(keyState, outcomes)}
 	outcomes.SetOpenWrites(s)
 	return s
 }
@@ -50,7 +53,7 @@ func (s *State) ApplyStamp(unixMs int64) { s.transit.stampMs = max(unixMs, 1) }
 
 // FindTransferOutcome implements outcome.OpenWrites.
 func (s *State) FindTransferOutcome(id outcome.Identity) (first outcome.First, found bool) {
-	pending := s.transit.byIdentity[id]
+	pending := s.transit.findByIdentity(id)
 	if pending == nil {
 		return first, false
 	}
@@ -60,10 +63,14 @@ func (s *State) FindTransferOutcome(id outcome.Identity) (first outcome.First, f
 // FindHoldOutcome implements outcome.OpenWrites.
 func (s *State) FindHoldOutcome(id outcome.Identity) (first outcome.First, found bool) {
 	open := s.holds.byIdentity[id]
-	if open == nil {
-		return first, false
+	if open != nil {
+		return open.getOutcome(), true
 	}
-	return open.getOutcome(), true
+	decision := s.ledger.FindDecisionOf(id)
+	if decision != nil {
+		return decision.First, true
+	}
+	return first, false
 }
 
 // IterateTransferIdentities implements outcome.OpenWrites.
@@ -74,7 +81,9 @@ func (s *State) IterateTransferIdentities() iter.Seq[outcome.Identity] {
 }
 
 // HasOpenWrites implements outcome.OpenWrites.
-func (s *State) HasOpenWrites() bool { return s.HasHolds() || s.CountTransfers() > 0 }
+func (s *State) HasOpenWrites() bool {
+	return s.HasHolds() || s.CountTransfers() > 0 || s.ledger.CountItems() > 0
+}
 
 // Stats describes the holds and the transfers. Amounts stop at math.MaxInt64.
 type Stats struct {
@@ -82,6 +91,8 @@ type Stats struct {
 	HoldCount, HeldAmount, DeferredRefundCount int64
 	// TransitCount and TransitAmount cover the transfers that are debited and not settled.
 	TransitCount, TransitAmount int64
+	// DecisionCount counts the decided payments that are not settled, and PendingPostingCount the accepted changes that are not finished.
+	DecisionCount, PendingPostingCount int64
 	// StoppedLinkCount counts the links from the shard whose two ends disagree.
 	StoppedLinkCount int64
 }
@@ -90,19 +101,23 @@ type Stats struct {
 func (s *State) GetStats() Stats {
 	return Stats{
 		HoldCount:           s.holds.totals.count,
-		HeldAmount:          s.holds.totals.getAmount(),
+		HeldAmount:          int64(min(uint64(s.holds.totals.getAmount())+uint64(s.ledger.GetHeldAmount()), math.MaxInt64)),
 		DeferredRefundCount: s.holds.refundCount,
 		TransitCount:        s.transit.totals.count,
 		TransitAmount:       s.transit.totals.getAmount(),
+		DecisionCount:       int64(s.ledger.CountDecisions()),
+		PendingPostingCount: int64(s.ledger.CountPendingPostings()),
 		StoppedLinkCount:    int64(s.transit.stoppedCount),
 	}
 }
 
 // CountDataBytes returns the size of the holds and the transfers. It is equal on equal replicas.
-func (s *State) CountDataBytes() int64 { return s.holds.totals.dataBytes + s.transit.totals.dataBytes }
+func (s *State) CountDataBytes() int64 {
+	return s.holds.totals.dataBytes + s.transit.totals.dataBytes + s.ledger.CountDataBytes()
+}
 
 // CountMemoryBytes returns about the allocated memory, that of the links included.
 func (s *State) CountMemoryBytes() int64 {
-	debitBytes := s.holds.totals.getMemoryBytes() + s.transit.totals.getMemoryBytes()
-	return debitBytes + s.transit.outboxes.getMemoryBytes() + s.transit.inboxes.getMemoryBytes()
+	debitBytes := s.holds.totals.getMemoryBytes() + s.transit.totals.getMemoryBytes() + s.ledger.CountMemoryBytes()
+	return debitBytes + s.transit.countLinkBytes()
 }

@@ -18,10 +18,12 @@ import (
 	"slices"
 
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/hashindex"
 	"bunting.example/wqkv/internal/base/invariant"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/history"
 	"bunting.example/wqkv/internal/core/keys"
+	"bunting.example/wqkv/internal/core/linktable"
 	"bunting.example/wqkv/internal/core/outcome"
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -31,9 +33,11 @@ const (
 	maxShardTransfers = 64 << 10
 	// reservedLinkTransfers are open to each link even above that, so that stalled links block no other.
 	reservedLinkTransfers = 256
+	// settlementBatchSize is the number of settlements whose cache misses overlap.
+	settlementBatchSize = 32
 )
 
-// Transfer is an amount in transit. It is immutable.
+// Transfer is an amount in transit. It is immutable once it is shared.
 type Transfer struct {
 	debit
 	Destination quorum.ShardID
@@ -42,6 +46,9 @@ type Transfer struct {
 	stampMs int64
 	// Suspension is set once the destination has answered that the link's ends disagree.
 	Suspension command.Suspension
+	// See transfer_pool.go. keyBuffer is nil, or has the slices of debit.
+	isShared, isBorrowed, isSettled bool
+	keyBuffer                       []byte
 }
 
 // GetStampMs returns the stamp that the credits of t carry.
@@ -90,14 +97,16 @@ type outboxFlags struct {
 func (o *outbox) getNext() uint64 { return o.floor + uint64(len(o.transfers)) }
 
 type transitState struct {
-	outboxes linkTable[outbox]
-	inboxes  linkTable[inbox]
+	outboxes linktable.Table[outbox]
+	inboxes  linktable.Table[inbox]
 	// resetFloor is the floor of each link to the shards 1 to resetShardCount that outboxes lacks.
 	resetFloor      uint64
 	resetShardCount quorum.ShardID
-	byIdentity      map[outcome.Identity]*Transfer
+	byIdentity      hashindex.Index[Transfer]
 	totals          debitTotals
 	stoppedCount    int
+	// stalledCount saves the leader the lookup of a link for each answer and each tick.
+	stalledCount int
 	// stampMs is that of the last Stamp. A leader logs one before the first transfer of its term.
 	stampMs int64
 	// reported and reportedRelation describe the last pending result.
@@ -105,10 +114,22 @@ type transitState struct {
 	reportedRelation Relation
 }
 
+// findByIdentity returns the transfer in transit with the identity id, or nil.
+func (t *transitState) findByIdentity(id outcome.Identity) *Transfer {
+	return t.byIdentity.Find(id.Hash, func(candidate *Transfer) bool { return candidate.Identity == id })
+}
+
 // addTransfer gives source the next sequence of the link to destination.
 func (t *transitState) addTransfer(source debit, destination quorum.ShardID) *Transfer {
+	return t.appendTransfer(&Transfer{debit: source}, destination)
+}
+
+// appendTransfer is addTransfer for a transfer that has only its debit.
+func (t *transitState) appendTransfer(added *Transfer, destination quorum.ShardID) *Transfer {
 	link := t.findOrAddOutbox(destination)
-	added := &Transfer{debit: source, Destination: destination, Sequence: link.getNext(), stampMs: t.stampMs}
+	added.Destination = destination
+	added.Sequence = link.getNext()
+	added.stampMs = t.stampMs
 	link.transfers = append(link.transfers, nil)
 	t.insertTransfer(added)
 	return added
@@ -116,25 +137,34 @@ func (t *transitState) addTransfer(source debit, destination quorum.ShardID) *Tr
 
 // insertTransfer requires that the outbox has a slot for the sequence of added.
 func (t *transitState) insertTransfer(added *Transfer) {
-	if t.byIdentity == nil {
-		t.byIdentity = map[outcome.Identity]*Transfer{}
-	}
-	link := t.outboxes.findEnd(added.Destination)
-	if link.transfers[added.Sequence-link.floor] != nil || t.byIdentity[added.Identity] != nil {
+	link := t.outboxes.FindEnd(added.Destination)
+	if link.transfers[added.Sequence-link.floor] != nil || t.findByIdentity(added.Identity) != nil {
 		invariant.Failf("transfer %d to shard %d has the sequence or the identity of another", added.Sequence, added.Destination)
 	}
-	link.transfers[added.Sequence-link.floor], t.byIdentity[added.Identity] = added, added
+	link.transfers[added.Sequence-link.floor] = added
+	t.byIdentity.Add(added.Hash, added)
 	t.totals.addDebit(&added.debit, 1)
 }
 
 func (t *transitState) removeTransfer(removed *Transfer) {
-	link := t.outboxes.findEnd(removed.Destination)
+	link := t.outboxes.FindEnd(removed.Destination)
 	if link.transfers[removed.Sequence-link.floor] != removed {
 		invariant.Failf("transfer %d to shard %d is finished twice", removed.Sequence, removed.Destination)
 	}
 	link.transfers[removed.Sequence-link.floor] = nil
-	delete(t.byIdentity, removed.Identity)
+	t.byIdentity.Remove(removed.Hash, removed)
 	t.totals.addDebit(&removed.debit, -1)
+}
+
+func (t *transitState) setStalled(destination quorum.ShardID, isStalled bool) {
+	link := t.findOrAddOutbox(destination)
+	if link.isStalled {
+		t.stalledCount--
+	}
+	link.isStalled = isStalled
+	if isStalled {
+		t.stalledCount++
+	}
 }
 
 // CountTransfers returns the number of unsettled transfers.
@@ -142,9 +172,9 @@ func (s *State) CountTransfers() int { return int(s.transit.totals.count) }
 
 // IterateTransfers yields the unsettled transfers, ordered by destination and sequence.
 func (s *State) IterateTransfers(yield func(*Transfer) bool) {
-	for _, link := range s.transit.outboxes.iterateEnds {
+	for _, link := range s.transit.outboxes.IterateEnds {
 		for _, unsettled := range link.transfers {
-			if unsettled != nil && !yield(unsettled) {
+			if unsettled != nil && !yield(unsettled.share()) {
 				return
 			}
 		}
@@ -159,25 +189,30 @@ func (s *State) GetOutbox(destination quorum.ShardID) (floor, next uint64) {
 
 // IsLinkStalled reports that a leader has logged the silence of destination, and no answer since.
 func (s *State) IsLinkStalled(destination quorum.ShardID) bool {
-	return s.transit.getOutbox(destination).isStalled
+	return s.transit.stalledCount > 0 && s.transit.getOutbox(destination).isStalled
 }
 
 // FindTransfer returns the transfer with sequence on the link to destination, or nil unless it is unsettled.
 func (s *State) FindTransfer(destination quorum.ShardID, sequence uint64) *Transfer {
-	if link := s.transit.getOutbox(destination); sequence >= link.floor && sequence < link.getNext() {
-		return link.transfers[sequence-link.floor]
+	return s.transit.findTransfer(destination, sequence).share()
+}
+
+func (t *transitState) findTransfer(destination quorum.ShardID, sequence uint64) *Transfer {
+	link := t.outboxes.FindEnd(destination)
+	if link == nil || sequence < link.floor || sequence >= link.getNext() {
+		return nil
 	}
-	return nil
+	return link.transfers[sequence-link.floor]
 }
 
 // GetPendingTransfer returns the transfer for which the last Apply gave command.RefusalTransferPending, and the relation of that entry to it.
 func (s *State) GetPendingTransfer() (*Transfer, Relation) {
-	return s.transit.reported, s.transit.reportedRelation
+	return s.transit.reported.borrow(), s.transit.reportedRelation
 }
 
 // ReportTransfer answers a request that must wait for the transfer in transit with the identity id.
 func (s *State) ReportTransfer(id outcome.Identity, relation Relation, result *command.Result) {
-	pending := s.transit.byIdentity[id]
+	pending := s.transit.findByIdentity(id)
 	if pending == nil {
 		invariant.Failf("the identity %+v has no transfer in transit", id)
 	}
@@ -229,6 +264,10 @@ func findDestination(key []byte, shardCount uint32) quorum.ShardID {
 // ApplyTransfer executes the debit of a transfer or a hold whose identity has no record.
 func (s *State) ApplyTransfer(request *command.Command, digest outcome.Digest, version uint64, result *command.Result) {
 	location := s.keys.FindKey(digest.KeyHash, request.Key)
+	if needsDecision(request, &location) {
+		s.decideTransfer(request, &digest, &location, version, result)
+		return
+	}
 	balance, reason := keys.BalanceChange{Delta: -request.Transfer.Amount, MinBalance: request.Transfer.MinBalance, MaxBalance: command.NoMaxBalance, CreatesKey: false}.Evaluate(&location)
 	if reason != command.ReasonNone {
 		rejection := outcome.First{Fingerprint: digest.Fingerprint, Reason: reason, Version: location.GetVersion(), Balance: balance}
@@ -248,25 +287,46 @@ func (s *State) ApplyTransfer(request *command.Command, digest outcome.Digest, v
 	}
 	s.keys.PutBalance(&location, request.Key, balance, version, &cause)
 	debited := debit{Digest: digest, Amount: request.Transfer.Amount, version: version, balance: balance}
-	debited.setKeys(request.Key, request.Transfer.Destination, s.selectStoredOrigin(&cause.Origin))
+	origin := s.selectStoredOrigin(&cause.Origin)
 	if request.Transfer.HoldTimeoutMs > 0 {
-		s.openHold(debited, &request.Transfer, result)
-	} else {
-		s.reportPending(s.transit.addTransfer(debited, destination), RelationSame, result)
+		debited.setKeys(request.Key, request.Transfer.Destination, origin)
+		s.openHold(debited, nil, &request.Transfer, result)
+		return
 	}
+	added := allocateTransfer()
+	added.debit = debited
+	added.keyBuffer = added.copyKeys(added.keyBuffer, request.Key, request.Transfer.Destination, origin)
+	s.reportPending(s.transit.appendTransfer(added, destination), RelationSame, result)
 }
 
 // ApplySettle ends the transfers that their destinations have credited, and records their outcomes.
 func (s *State) ApplySettle(settlements []byte) {
+	var buffer [settlementBatchSize]command.Delivery
 	for reader := codec.NewReader(settlements); reader.Len() > 0; {
-		delivery := command.ReadSettlement(&reader)
-		if settled := s.FindTransfer(delivery.Peer, delivery.Sequence); settled != nil && reader.Err() == nil {
+		batch := buffer[:0]
+		for reader.Len() > 0 && len(batch) < len(buffer) {
+			delivery := command.ReadSettlement(&reader)
+			if reader.Err() == nil {
+				batch = append(batch, delivery)
+			}
+		}
+		s.settleBatch(batch)
+	}
+}
+
+func (s *State) settleBatch(deliveries []command.Delivery) {
+	s.prefetchSettlements(deliveries)
+	for index := range deliveries {
+		delivery := &deliveries[index]
+		settled := s.transit.findTransfer(delivery.Peer, delivery.Sequence)
+		if settled != nil {
 			s.finishTransfer(settled, settled.getOutcome(), delivery.IsUnanswered)
+			releaseTransfer(settled)
 		}
 	}
 	// A second pass moves each outbox once, not once for each transfer.
-	for reader := codec.NewReader(settlements); reader.Len() > 0; {
-		s.raiseFloor(command.ReadSettlement(&reader).Peer)
+	for index := range deliveries {
+		s.raiseFloor(deliveries[index].Peer)
 	}
 }
 
@@ -288,7 +348,7 @@ func (s *State) ApplyRefund(delivery command.Delivery, keyHash, version uint64, 
 
 func (s *State) finishTransfer(finished *Transfer, first outcome.First, isUnanswered bool) {
 	s.transit.removeTransfer(finished)
-	s.transit.outboxes.findEnd(finished.Destination).isStalled = false
+	s.transit.setStalled(finished.Destination, false)
 	s.outcomes.RecordOutcome(&finished.Digest, first, nil)
 	if finished.RequestMs != outcome.Retained && (isUnanswered || s.outcomes.IsTimestampExpired(finished.RequestMs)) {
 		s.outcomes.RetainOutcome(&finished.Digest, first)
@@ -296,7 +356,7 @@ func (s *State) finishTransfer(finished *Transfer, first outcome.First, isUnansw
 }
 
 func (s *State) raiseFloor(destination quorum.ShardID) {
-	link, count := s.transit.outboxes.findEnd(destination), 0
+	link, count := s.transit.outboxes.FindEnd(destination), 0
 	for link != nil && count < len(link.transfers) && link.transfers[count] == nil {
 		count++
 	}

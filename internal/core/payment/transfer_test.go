@@ -3,6 +3,7 @@ package payment_test
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -191,6 +192,34 @@ func TestChangedSourceLosesNoMoney(t *testing.T) {
 				c.AdvanceClock(payment.MaxRefundRetryMs)
 				c.ExpectValues("a", "31")
 			})
+		}
+	}
+}
+
+func TestSettlementKeepsSharedTransferIntact(t *testing.T) {
+	for name, share := range map[string]func(*kvtest.Shard) *payment.Transfer{
+		"view":    func(s *kvtest.Shard) *payment.Transfer { return s.OpenView().Payments.GetTransfers()[0] },
+		"find":    func(s *kvtest.Shard) *payment.Transfer { return s.GetPayments().FindTransfer(1, 0) },
+		"iterate": func(s *kvtest.Shard) *payment.Transfer { return slices.Collect(s.GetPayments().IterateTransfers)[0] },
+		"pending": func(s *kvtest.Shard) *payment.Transfer {
+			pending, _ := s.GetPayments().GetPendingTransfer()
+			return pending
+		},
+		"lookup": func(s *kvtest.Shard) *payment.Transfer {
+			resolve := kvtest.WithKey("order", command.Command{Kind: command.Resolve, Key: []byte("from")})
+			_, pending := s.GetPayments().FindWriteState(&resolve, command.Check{})
+			return pending
+		},
+	} {
+		s := kvtest.NewShard()
+		s.OverwriteKey([]byte("from"), []byte("100"))
+		transfer := kvtest.WithKey("order", kvtest.BuildTransfer("from", "to", 7, 0))
+		transfer.ShardCount = 1
+		s.Execute(transfer)
+		shared := share(s)
+		s.Execute(command.Command{Kind: command.Settle, Value: command.AppendSettlement(nil, command.Delivery{Peer: 1})})
+		if s.GetPayments().CountTransfers() != 0 || shared.Amount != 7 || string(shared.To) != "to" {
+			t.Errorf("%s: after its settlement the transfer is %+v, expected 7 to the key to", name, shared)
 		}
 	}
 }

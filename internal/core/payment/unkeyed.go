@@ -22,7 +22,7 @@ func (s *State) findOpenSource(id outcome.Identity) []byte {
 		return open.From
 	}
 	for _, candidate := range [...]outcome.Identity{id, id.DeriveClosing()} {
-		pending := s.transit.byIdentity[candidate]
+		pending := s.transit.findByIdentity(candidate)
 		if pending != nil {
 			return pending.From
 		}

@@ -7,6 +7,7 @@ import (
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/ledger"
 	"bunting.example/wqkv/internal/core/outcome"
 	"bunting.example/wqkv/internal/core/stateformat"
 )
@@ -14,6 +15,7 @@ import (
 // View is a frozen State. Any goroutine may use it.
 type View struct {
 	transitView
+	Ledger     ledger.View
 	holds      []*hold
 	writtenOff []command.ReportedTransfer
 	clock      holdClock
@@ -24,6 +26,7 @@ func (s *State) OpenView() View {
 	s.assertPayments()
 	return View{
 		transitView: s.transit.buildView(),
+		Ledger:      s.ledger.OpenView(),
 		holds:       slices.Clone(s.holds.byDeadline),
 		writtenOff:  s.writtenOff,
 		clock:       s.clock,
@@ -71,9 +74,11 @@ func (s *View) YieldWriteOffs(yield stateformat.YieldSection) bool {
 
 // YieldHolds yields the sections of the holds. Each kind is ordered by identity.
 func (s *View) YieldHolds(yield stateformat.YieldSection) bool {
-	var plainHolds, marginHolds, datedHolds []*hold
+	var plainHolds, marginHolds, datedHolds, legHolds []*hold
 	for _, open := range slices.SortedFunc(slices.Values(s.holds), func(a, b *hold) int { return outcome.CompareIdentities(a.Identity, b.Identity) }) {
 		switch {
+		case open.legs != nil:
+			legHolds = append(legHolds, open)
 		case open.expiresAtMs != 0:
 			datedHolds = append(datedHolds, open)
 		case open.legacyMarginMs != 0:
@@ -83,11 +88,12 @@ func (s *View) YieldHolds(yield stateformat.YieldSection) bool {
 		}
 	}
 	appendDated := func(open *hold, dst []byte) []byte {
-		return codec.AppendBool(open.appendWithExpiresAt(dst), open.epoch != s.clock.epoch)
+		return codec.AppendBool(open.appendWithLegs(dst), open.epoch != s.clock.epoch)
 	}
 	return stateformat.YieldRuns(stateformat.HoldSection, plainHolds, (*hold).appendTo, yield) &&
 		stateformat.YieldRuns(stateformat.MarginHoldSection, marginHolds, (*hold).appendWithMargin, yield) &&
-		stateformat.YieldRuns(stateformat.DatedHoldSection, datedHolds, appendDated, yield)
+		stateformat.YieldRuns(stateformat.DatedHoldSection, datedHolds, appendDated, yield) &&
+		stateformat.YieldRuns(stateformat.LegHoldSection, legHolds, appendDated, yield)
 }
 
 // LoadClockMs sets the reading of the shard's clock, while a view is loaded.
@@ -117,16 +123,20 @@ func (s *State) LoadSection(tag stateformat.SectionTag, fields *codec.Reader) bo
 		for fields.Len() > 0 {
 			s.holds.addHold(readHoldWithMargin(fields))
 		}
-	case stateformat.DatedHoldSection:
+	case stateformat.DatedHoldSection, stateformat.LegHoldSection:
+		readDated := readHoldWithExpiresAt
+		if tag == stateformat.LegHoldSection {
+			readDated = readHoldWithLegs
+		}
 		for fields.Len() > 0 {
-			loaded := readHoldWithExpiresAt(fields)
+			loaded := readDated(fields)
 			if fields.Bool() {
 				loaded.epoch = earlierEpoch
 			}
 			s.holds.addHold(loaded)
 		}
 	default:
-		return s.loadTransitSection(tag, fields)
+		return s.ledger.LoadSection(tag, fields) || s.loadTransitSection(tag, fields)
 	}
 	return true
 }

@@ -101,10 +101,10 @@ func (t *transitState) buildView() transitView {
 		link := Link{Peer: peer, OutboxFloor: sent.floor, OutboxNext: sent.getNext(), outboxFlags: sent.outboxFlags}
 		for _, unsettled := range sent.transfers {
 			if unsettled != nil {
-				view.transfers = append(view.transfers, unsettled)
+				view.transfers = append(view.transfers, unsettled.share())
 			}
 		}
-		if received := t.inboxes.findEnd(peer); received != nil {
+		if received := t.inboxes.FindEnd(peer); received != nil {
 			link.InboxFloor, link.InboxNext = received.floor, received.floor+uint64(len(received.answers))
 			link.answers, link.inboxHistory = slices.Clone(received.answers), received.inboxHistory
 		}
@@ -155,21 +155,22 @@ func (s *State) loadTransitSection(tag stateformat.SectionTag, fields *codec.Rea
 		link := ReadLink(fields)
 		*t.findOrAddOutbox(link.Peer) = outbox{floor: link.OutboxFloor, transfers: make([]*Transfer, link.OutboxNext-link.OutboxFloor)}
 		if link.InboxFloor > 0 || len(link.answers) > 0 {
-			*t.inboxes.findOrAddEnd(link.Peer, inbox{}) = inbox{floor: link.InboxFloor, answers: link.answers}
+			*t.inboxes.FindOrAddEnd(link.Peer, inbox{}) = inbox{floor: link.InboxFloor, answers: link.answers}
 		}
 	case stateformat.LinkStateSection:
 		peer := quorum.ShardID(fields.Count(maxPeerShard))
-		if t.findOrAddOutbox(peer).isStalled = fields.Bool(); fields.Bool() {
+		t.setStalled(peer, fields.Bool())
+		if fields.Bool() {
 			t.stopLink(peer)
 		}
-		received := t.inboxes.findOrAddEnd(peer, inbox{})
+		received := t.inboxes.FindOrAddEnd(peer, inbox{})
 		received.isMissingCredits, received.maxStampMs, received.floorStampMs = fields.Bool(), fields.Varint(), fields.Varint()
 		readProofs(fields, received.answers)
 	case stateformat.TransferSection:
 		for fields.Len() > 0 {
 			loaded := ReadTransfer(fields)
 			floor, next := s.GetOutbox(loaded.Destination)
-			if loaded.Sequence < floor || loaded.Sequence >= next || s.FindTransfer(loaded.Destination, loaded.Sequence) != nil || t.byIdentity[loaded.Identity] != nil {
+			if loaded.Sequence < floor || loaded.Sequence >= next || s.FindTransfer(loaded.Destination, loaded.Sequence) != nil || t.findByIdentity(loaded.Identity) != nil {
 				fields.Fail()
 			} else {
 				t.insertTransfer(loaded)

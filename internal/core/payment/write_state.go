@@ -27,8 +27,9 @@ func (s *State) FindWriteState(resolve *command.Command, check command.Check) (a
 	case isClosed && closing.Reason != command.ReasonExpired:
 		answer.State = classifyClosing(closing)
 		answer.Reason = closing.Reason
-		pending = s.transit.byIdentity[closingID]
-	case isClosed || first.Reason == command.ReasonExpired || isForgettable && (!found || first.IsPresumedCancellation()):
+		answer.FailedLeg = closing.FailedLeg
+		pending = s.transit.findByIdentity(closingID)
+	case isClosed || first.IsHold || first.Reason == command.ReasonExpired || isForgettable && (!found || first.IsPresumedCancellation()):
 		answer = command.LookupAnswer{State: command.StateExpired}
 	case !found:
 		answer.State = command.StateNotFound
@@ -37,11 +38,12 @@ func (s *State) FindWriteState(resolve *command.Command, check command.Check) (a
 	case first.Reason != command.ReasonNone:
 		answer.State = command.StateRejected
 		answer.Reason = first.Reason
+		answer.FailedLeg = first.FailedLeg
 	default:
 		answer.State = command.StateApplied
-		pending = s.transit.byIdentity[digest.Identity]
+		pending = s.transit.findByIdentity(digest.Identity)
 	}
-	return answer, pending
+	return answer, pending.share()
 }
 
 func classifyClosing(closing outcome.First) command.WriteState {

@@ -21,7 +21,7 @@ const (
 	Active NodeState = iota
 	// Draining nodes stay connected while their replicas move away.
 	Draining
-	// Removed nodes are tombstones that keep a name from being reused.
+	// Removed nodes are tombstones that keep an ID from being reused.
 	Removed
 )
 
@@ -62,7 +62,7 @@ type Map struct {
 	nodeIndex map[quorum.NodeID]int // nil in a Map written as a literal
 }
 
-// DeriveNodeID returns the nonzero ID of the node called name.
+// DeriveNodeID returns the nonzero ID of the first node of a cluster that is called name.
 func DeriveNodeID(name string) quorum.NodeID {
 	return quorum.NodeID(max(xxh3.HashString(name), 1))
 }
@@ -98,9 +98,9 @@ func (m *Map) FindNode(id quorum.NodeID) *Node {
 	return &m.Nodes[index]
 }
 
-// FindNodeByName returns the node called name, in any state, or nil.
+// FindNodeByName returns the newest node called name, in any state, or nil. All earlier ones are removed.
 func (m *Map) FindNodeByName(name string) *Node {
-	for index := range m.Nodes {
+	for index := range slices.Backward(m.Nodes) {
 		if m.Nodes[index].Name == name {
 			return &m.Nodes[index]
 		}

@@ -102,6 +102,10 @@ func (m *Map) RemoveNode(name string) (*Map, error) { return m.retireNode(name, 
 
 // ReplaceNode returns the next map, in which the named node is removed and replacement has its replicas.
 func (m *Map) ReplaceNode(name string, replacement Node) (*Map, error) {
+	if replacement.Name == name {
+		// The two run side by side while the replicas move.
+		return nil, fmt.Errorf("the replacement of node %q has the same name: give it another, or remove the node before you add it again", name)
+	}
 	next := m.cloneNextVersion()
 	if err := next.setNodeState(name, Removed); err != nil {
 		return nil, err
@@ -190,7 +194,7 @@ func (m *Map) registerNodes(nodes []Node) error {
 		}
 	}
 	for _, node := range nodes {
-		node.ID, node.Cell, node.State = DeriveNodeID(node.Name), unassignedCell, Active
+		node.Cell, node.State = unassignedCell, Active
 		node.Capacity = cmp.Or(node.Capacity, 1)
 		if m.Version > 1 {
 			node.InitBootID = 0 // HasInitialPlacement relies on it, or the node would create its shards a second time
@@ -198,10 +202,9 @@ func (m *Map) registerNodes(nodes []Node) error {
 		if err := validateNode(node); err != nil {
 			return err
 		}
-		if existing := m.FindNode(node.ID); existing != nil && existing.State == Removed {
-			return fmt.Errorf("node name %q belongs to a removed node and cannot be reused", node.Name)
-		} else if existing != nil {
-			return fmt.Errorf("node name %q is already in use", node.Name)
+		var err error
+		if node.ID, err = m.assignNodeID(node.Name); err != nil {
+			return err
 		}
 		if owner, found := nameByAddress[node.Address]; found {
 			return fmt.Errorf("address %q of node %q is already in use by node %q", node.Address, node.Name, owner)
@@ -211,6 +214,22 @@ func (m *Map) registerNodes(nodes []Node) error {
 		m.Nodes = append(m.Nodes, node)
 	}
 	return nil
+}
+
+// assignNodeID returns the ID of a new node called name. The successor of a removed node gets another one,
+// so that the removed node's process and data directory stay refused.
+func (m *Map) assignNodeID(name string) (quorum.NodeID, error) {
+	id := DeriveNodeID(name)
+	for generation := 2; m.FindNode(id) != nil; generation++ {
+		if m.FindNode(id).State != Removed {
+			return 0, fmt.Errorf("node name %q is already in use", name)
+		}
+		if !m.Supports(protocol.Version5) {
+			return 0, fmt.Errorf("node name %q belongs to a removed node, and can be reused only after the upgrade to protocol version %d", name, protocol.Version5)
+		}
+		id = DeriveNodeID(fmt.Sprintf("%s#%d", name, generation)) // no name contains '#'
+	}
+	return id, nil
 }
 
 // ValidateNodeName checks that name is usable in flags, file names and certificates.

@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/quorum"
 	_ "bunting.example/wqkv/internal/testsupport/rapidseed"
 )
@@ -176,8 +177,27 @@ func TestReplaceMovesOnlyTheReplacedReplicas(t *testing.T) {
 	}
 }
 
+func TestReusedNameGetsNewIDEachTime(t *testing.T) {
+	m := requireMap(t)(NewMap(Config{}, buildNodes(1, 7, 1)))
+	earlierIDs := []quorum.NodeID{m.FindNodeByName("n7").ID}
+	for range 3 {
+		m = requireMap(t)(requireMap(t)(m.RemoveNode("n7")).AddNodes(buildNode(7, 1)))
+		m = requireMap(t)(Decode(m.Encode()))
+		added := m.FindNodeByName("n7")
+		isInUse := func(id quorum.NodeID) bool { return m.FindNode(id).State != Removed }
+		if added.State != Active || slices.ContainsFunc(earlierIDs, isInUse) {
+			t.Fatalf("n7 is %+v, expected an active node with an ID other than %v, which stay removed", added, earlierIDs)
+		}
+		if _, err := m.AddNodes(Node{Name: "n7", Address: "localhost:1"}); err == nil {
+			t.Fatal("a second active node called n7 was added")
+		}
+		earlierIDs = append(earlierIDs, added.ID)
+	}
+}
+
 func TestInvalidChangesAreRefused(t *testing.T) {
 	m := requireMap(t)(requireMap(t)(NewMap(Config{}, buildNodes(1, 7, 1))).RemoveNode("n7"))
+	older := requireMap(t)(requireMap(t)(NewMap(Config{ProtocolVersion: protocol.Version4}, buildNodes(1, 7, 1))).RemoveNode("n7"))
 	getError := func(_ *Map, err error) error { return err }
 	for _, testCase := range []struct {
 		err      error
@@ -187,8 +207,8 @@ func TestInvalidChangesAreRefused(t *testing.T) {
 		{getError(m.RemoveNode("n1")), "would have 5 active nodes"},
 		{getError(m.RemoveNode("n7")), "already removed"},
 		{getError(m.DrainNode("n9")), "not in the cluster"},
-		{getError(m.AddNodes(buildNode(7, 1))), "cannot be reused"},
-		{getError(m.ReplaceNode("n1", buildNode(1, 1))), "cannot be reused"},
+		{getError(older.AddNodes(buildNode(7, 1))), "only after the upgrade"},
+		{getError(m.ReplaceNode("n1", buildNode(1, 1))), "has the same name"},
 		{getError(m.AddNodes(buildNode(1, 1))), "already in use"},
 		{getError(m.AddNodes(Node{Name: "n8", Address: "127.0.0.1:7001"})), `in use by node "n1"`},
 		{getError(m.AddNodes(Node{Name: "n8", Address: "localhost"})), "expected host:port"},

@@ -158,9 +158,19 @@ func (b *cellBalancer) swapMember(shard *shardReplicas, allowTransfers bool) boo
 	return true
 }
 
-// balanceLeaders applies objective 3 to preferred leaders, which stay where they are on a tie.
+// balanceLeaders applies objective 3 to preferred leaders, which stay where they are on a tie. A weak node leads only if all members are weak.
 func (b *cellBalancer) balanceLeaders() {
-	leaderCounts := make([]int, len(b.nodes))
+	capacities := make([]int, len(b.nodes))
+	for index, node := range b.nodes {
+		capacities[index] = node.Capacity
+	}
+	leaderCounts, minStrongCapacity := make([]int, len(b.nodes)), ComputeMinStrongCapacity(capacities)
+	computeCost := func(node, leaderCount int) int {
+		if b.nodes[node].Capacity < minStrongCapacity {
+			return b.computeMarginalCost(node, leaderCount) + math.MaxInt/2
+		}
+		return b.computeMarginalCost(node, leaderCount)
+	}
 	for index := range b.shards {
 		if shard := &b.shards[index]; slices.Contains(shard.members, shard.leader) {
 			leaderCounts[shard.leader]++
@@ -174,11 +184,11 @@ func (b *cellBalancer) balanceLeaders() {
 			shard := &b.shards[index]
 			bestNode, bestCost := shard.leader, math.MaxInt
 			if shard.leader >= 0 {
-				bestCost = b.computeMarginalCost(shard.leader, leaderCounts[shard.leader])
+				bestCost = computeCost(shard.leader, leaderCounts[shard.leader])
 				leaderCounts[shard.leader]--
 			}
 			for _, member := range shard.members {
-				if cost := b.computeMarginalCost(member, leaderCounts[member]+1); cost < bestCost {
+				if cost := computeCost(member, leaderCounts[member]+1); cost < bestCost {
 					bestNode, bestCost, changed = member, cost, true
 				}
 			}

@@ -12,10 +12,10 @@ const (
 	DefaultCellSize             = 15
 	DefaultRequestRetention     = 10 * time.Minute
 	DefaultIdempotencyRetention = 24 * time.Hour
-	// DefaultHistoryRetention is what init selects. Zero is off, as in an upgraded cluster.
-	DefaultHistoryRetention   time.Duration = 0
-	DefaultRebuildDelay                     = time.Minute
-	DefaultMaxConcurrentMoves               = 2
+	// DefaultHistoryRetention is what init selects. An upgraded cluster has zero, which is off.
+	DefaultHistoryRetention   = 30 * 24 * time.Hour
+	DefaultRebuildDelay       = time.Minute
+	DefaultMaxConcurrentMoves = 2
 )
 
 // The values of Settings.APIVersion.
@@ -80,6 +80,8 @@ type Settings struct {
 	IsReadOnly bool
 	// HistoryRetention is how long the record of a change is kept, or 0 if history is off.
 	HistoryRetention time.Duration
+	// DefaultAsset is the asset of every key that is no account. It is empty until it is set, and never changes afterwards.
+	DefaultAsset string
 }
 
 const pausedMoves = -1

@@ -72,3 +72,22 @@ func TestUnsafeChangesOfSettingsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestDefaultAssetIsSetOnce(t *testing.T) {
+	current := buildSettingsMap(t, protocol.Version4).RaiseProtocolVersion(protocol.Version5)
+	if _, err := changeSettings(current, "default_asset==USD"); err == nil {
+		t.Error("a malformed asset is accepted")
+	}
+	for range 2 {
+		var err error
+		current, err = changeSettings(current, "default_asset=USD")
+		if err != nil || current.DefaultAsset != "USD" {
+			t.Fatalf("setting default_asset gave %v", err)
+		}
+	}
+	for _, change := range []string{"default_asset=EUR --confirm", "default_asset="} {
+		if _, err := changeSettings(current, change); err == nil || !strings.Contains(err.Error(), "already USD") {
+			t.Errorf("%q gave the error %v, expected that the asset is already USD", change, err)
+		}
+	}
+}

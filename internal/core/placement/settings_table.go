@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/command"
 )
 
 // Setting is a cluster-wide parameter as operators see it.
@@ -107,6 +108,22 @@ var settingTable = []Setting{
 		setValue: func(settings *Settings, text string) (err error) {
 			settings.HistoryRetention, err = ParseHistoryRetention(text)
 			return err
+		},
+	},
+	{
+		Name:        "default_asset",
+		Description: "the asset of every key that is no account; it can be set once",
+		GetValue:    func(m *Map) any { return m.DefaultAsset },
+		minVersion:  protocol.Version5,
+		setValue: func(settings *Settings, text string) error {
+			if text == settings.DefaultAsset {
+				return nil
+			}
+			if settings.DefaultAsset != "" {
+				return fmt.Errorf("it is already %s, and cannot change, because the balances of plain keys are amounts of that asset", settings.DefaultAsset)
+			}
+			settings.DefaultAsset = text
+			return command.ValidateAsset(text)
 		},
 	},
 	{

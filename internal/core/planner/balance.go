@@ -5,6 +5,7 @@ package planner
 //
 // Invariant: a handover for load lowers the higher pressure of its two nodes by a fifth, and a return
 // raises no pressure to within returnFactor of an overload, so no two moves undo each other.
+// Between a node and a weaker one, the limits on CPU use leave the same kind of gap.
 
 import (
 	"fmt"
@@ -23,6 +24,10 @@ const (
 	minPressure = 1000
 	// Among equal nodes, only a busy one gains by fewer shards.
 	minBusyPercent = 50
+	// A weaker node that leads a shard adds rounds, which cost the cell more than the shard's requests. So it gets shards only
+	// from a node above both spread limits, and returns them to a node that stays below either gather limit.
+	spreadPercent, gatherPercent = 75, 65
+	spreadFactor, gatherFactor   = 1.25, 1.1
 	// A node is stronger than another if it has strongerFactor times its capacity.
 	strongerFactor = 1.5
 	// An overloaded node first moves the shards with at least largeShare of its work, and none below smallShare.
@@ -44,12 +49,36 @@ func (s *shardPlan) acceptsLoad(m *member) bool {
 		return true
 	}
 	pressure := target.computePressure(s.state.workRate)
-	return !s.load.exceedsMean(pressure, returnFactor) || pressure <= own.computePressure(0)
+	switch {
+	case pressure <= own.computePressure(0):
+		return true
+	case target.isStrongerThan(own):
+		return !s.load.exceedsMean(pressure, gatherFactor) || target.staysBelowPercent(gatherPercent, s.state.workRate)
+	}
+	return !s.load.exceedsMean(pressure, returnFactor)
+}
+
+// isOverloaded reports that own may have to give work to some node.
+func (l *loadTracker) isOverloaded(own nodeLoad) bool {
+	return own.capacity > 0 && (l.exceedsMean(own.computePressure(0), overloadFactor) || l.needsWeakerNodes(own))
+}
+
+func (l *loadTracker) needsWeakerNodes(own nodeLoad) bool {
+	return own.busyPercent >= spreadPercent && l.exceedsMean(own.computePressure(0), spreadFactor)
+}
+
+// isRelievedBy reports that own gains by giving work to target.
+func (l *loadTracker) isRelievedBy(own, target nodeLoad) bool {
+	if own.isStrongerThan(target) {
+		return l.needsWeakerNodes(own) && target.busyPercent < saturatedPercent
+	}
+	return l.exceedsMean(own.computePressure(0), overloadFactor) &&
+		(target.isStrongerThan(own) || own.busyPercent >= minBusyPercent && target.busyPercent < saturatedPercent)
 }
 
 // isFitForLoad admits a member on probation if the alternative is one that the shard would certainly overload.
 func (s *shardPlan) isFitForLoad(m *member) bool {
-	return m.class == classHealthy || m.verdict.State == health.Healthy &&
+	return m.class == classHealthy || m.verdict.State == health.Healthy && !m.verdict.IsStarved &&
 		slices.ContainsFunc(s.members, func(other member) bool { return s.isTooWeak(other.id, m.id, s.state.workRate) })
 }
 
@@ -60,11 +89,15 @@ func (s *shardPlan) attractsVotes(self, heaviest *member) bool {
 
 // isTooWeak reports that node is weaker than alternative, and that workRate alone would overload it.
 func (p *Planner) isTooWeak(node, alternative quorum.NodeID, workRate float64) bool {
+	return p.isOverloadedBy(node, workRate) && p.describeLoad(alternative).isStrongerThan(p.describeLoad(node))
+}
+
+func (p *Planner) isOverloadedBy(node quorum.NodeID, workRate float64) bool {
 	if workRate < minPressure {
 		return false
 	}
-	capacity := p.describeLoad(node).capacity
-	return capacity > 0 && p.describeLoad(alternative).capacity >= strongerFactor*capacity && p.load.exceedsMean(workRate/capacity, overloadFactor)
+	load := p.describeLoad(node)
+	return load.capacity > 0 && p.load.exceedsMean(workRate/load.capacity, overloadFactor)
 }
 
 // findAvoided returns the members that are too weak for a shard. If there
@@ -84,7 +117,7 @@ func (p *Planner) findAvoided(inputs *shardpolicy.Inputs) (avoided quorum.Set) {
 	}
 	nearest := unreachableLatency
 	for index, node := range inputs.Voters.Nodes {
-		if slices.ContainsFunc(alternatives, func(other quorum.NodeID) bool { return p.isTooWeak(node, other, workRate) }) {
+		if p.isOverloadedBy(node, workRate) && slices.ContainsFunc(alternatives, func(other quorum.NodeID) bool { return p.isTooWeak(node, other, workRate) }) {
 			if avoided = avoided.With(index); node != p.self {
 				nearest = min(nearest, inputs.Health[index].RoundTrip)
 			}
@@ -101,11 +134,11 @@ func (p *Planner) findAvoided(inputs *shardpolicy.Inputs) (avoided quorum.Set) {
 // planLoadHandover gives the shard to the member with the most room, if this node is overloaded.
 func (s *shardPlan) planLoadHandover() Action {
 	self, own := findMember(s.members, s.self), s.describeLoad(s.self)
-	if s.load.overloadedSince == 0 || self == nil || own.capacity == 0 || !s.load.exceedsMean(own.computePressure(0), overloadFactor) {
+	if s.load.overloadedSince == 0 || self == nil || !s.load.isOverloaded(own) {
 		return Action{}
 	}
 	share, persistence := s.state.workRate/own.workRate, overloadPersistence
-	if share < largeShare {
+	if share < largeShare && own.busyPercent < spreadPercent {
 		persistence *= 3
 	}
 	if s.scheduleRetry(); share < smallShare || s.now-s.load.overloadedSince < persistence {
@@ -116,8 +149,7 @@ func (s *shardPlan) planLoadHandover() Action {
 	for index := range s.members {
 		m := &s.members[index]
 		target := s.describeLoad(m.id)
-		helps := target.capacity >= strongerFactor*own.capacity || own.busyPercent >= minBusyPercent && target.busyPercent < saturatedPercent
-		if m == self || target.capacity == 0 || !helps || m.votes == 0 || !s.isFitForLoad(m) || !m.ready || !m.isEligible || !leaveTolerance.acceptsLatency(m.latency, self.latency) {
+		if m == self || target.capacity == 0 || !s.load.isRelievedBy(own, target) || m.votes == 0 || !s.isFitForLoad(m) || !m.ready || !m.isEligible || !leaveTolerance.acceptsLatency(m.latency, self.latency) {
 			continue
 		}
 		// A node that has lost its shards to takeovers has the most room, and would lose this one at its next stall.

@@ -58,9 +58,13 @@ func buildNodes(first, count, zoneCount int) (nodes []placement.Node) {
 	return nodes
 }
 
-func startSimulation(t testing.TB, nodes []placement.Node, settings placement.Settings, mechanisms Mechanisms) *simulation {
+func startSimulation(t testing.TB, nodes []placement.Node, settings placement.Settings, mechanisms Mechanisms, editMap ...func(*placement.Map)) *simulation {
 	s := &simulation{Cluster: healthtest.NewCluster(nil, 1), t: t, mechanisms: mechanisms, planners: map[quorum.NodeID]*Planner{}}
-	s.setMap(placement.NewMap(placement.Config{ClusterName: "test", ShardCount: 4 * len(nodes), Settings: settings}, nodes))
+	clusterMap, err := placement.NewMap(placement.Config{ClusterName: "test", ShardCount: 4 * len(nodes), Settings: settings}, nodes)
+	for _, edit := range editMap {
+		edit(clusterMap)
+	}
+	s.setMap(clusterMap, err)
 	for id, shard := range s.clusterMap.Shards {
 		view := ShardView{ID: quorum.ShardID(id), Table: BuildInitialTable(s.clusterMap, quorum.ShardID(id))}
 		s.shards = append(s.shards, &modelShard{ShardView: view, leader: shard.Members[0], joinedAt: map[quorum.NodeID]time.Duration{}, seenTables: map[quorum.NodeID]quorum.Table{}})

@@ -97,7 +97,8 @@ const maxHandoverLatency = time.Second
 // isHandoverTooSlow reports that a handover to target would time out this shard's writes, and that this leader may stay.
 func (s *shardPlan) isHandoverTooSlow(target *member) bool {
 	self := findMember(s.members, s.self)
-	return self != nil && self.intended && (s.state.work > 0 || s.state.workRate > 0) && target.latency >= maxHandoverLatency && target.latency < unreachableLatency
+	isIdleReturn := target.id == s.intended[0] && s.state.work == 0 && s.state.workRate == 0
+	return self != nil && self.intended && !isIdleReturn && target.latency >= maxHandoverLatency && target.latency < unreachableLatency
 }
 
 // computeReturnDelay returns how long this leader keeps the shard from the one that it replaced.

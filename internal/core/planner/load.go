@@ -146,22 +146,41 @@ func (p *Planner) compareLoads() {
 	slices.Sort(load.busyScratch)
 	own := p.describeLoad(p.self)
 	switch {
+	case load.needsWeakerNodes(own) && p.hasUnderusedWeakerNode(own): // leading its share explains a saturation
 	case own.busyPercent >= saturatedPercent && load.busyScratch[len(load.busyScratch)/2] < unsaturatedPercent && own.workRate > 0:
 		load.capacityShare = max(load.capacityShare*capacityDecrease, minCapacityShare)
 	case own.busyPercent < unsaturatedPercent:
 		load.capacityShare = min(load.capacityShare+capacityIncrease, 1)
 	}
-	if own.capacity == 0 || !load.exceedsMean(own.computePressure(0), overloadFactor) {
+	if !load.isOverloaded(own) {
 		load.overloadedSince = 0
 	} else if load.overloadedSince == 0 {
 		load.overloadedSince = p.now
 	}
 }
 
+func (p *Planner) hasUnderusedWeakerNode(own nodeLoad) bool {
+	return slices.ContainsFunc(p.cellNodes, func(id quorum.NodeID) bool {
+		node := p.describeLoad(id)
+		return node.capacity > 0 && own.isStrongerThan(node) && node.computePressure(0) < p.load.meanPressure/2 && p.monitor.GetVerdict(id).IsPromotable()
+	})
+}
+
 // nodeLoad has a capacity of zero if it is unknown.
 type nodeLoad struct {
 	workRate, capacity float64
-	busyPercent        uint8
+	// busyPercent was measured at reportedWorkRate, which lacks the expected moves.
+	busyPercent      uint8
+	reportedWorkRate float64
+}
+
+func (n nodeLoad) isStrongerThan(other nodeLoad) bool {
+	return n.capacity >= strongerFactor*other.capacity
+}
+
+// staysBelowPercent assumes that CPU use is proportional to the work, which batching makes an upper bound.
+func (n nodeLoad) staysBelowPercent(limitPercent, addedWorkRate float64) bool {
+	return float64(n.busyPercent)*(n.workRate+addedWorkRate) < limitPercent*n.reportedWorkRate
 }
 
 func (n nodeLoad) computePressure(addedWorkRate float64) float64 {
@@ -177,7 +196,13 @@ func (p *Planner) describeLoad(id quorum.NodeID) nodeLoad {
 	if id == p.self {
 		report = p.load.own
 	}
-	described := nodeLoad{float64(report.WorkRate), float64(max(node.Capacity, 1)) * float64(report.CapacityPercent) / 100, report.BusyPercent}
+	described := nodeLoad{
+		workRate: float64(report.WorkRate), capacity: float64(max(node.Capacity, 1)) * float64(report.CapacityPercent) / 100,
+		busyPercent: report.BusyPercent, reportedWorkRate: float64(report.WorkRate),
+	}
+	if p.monitor.GetVerdict(id).IsStarved {
+		described.capacity /= starvedCapacityDivisor
+	}
 	for _, move := range p.load.expectedMoves {
 		if move.to == id {
 			described.workRate += move.workRate

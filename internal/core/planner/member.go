@@ -66,6 +66,9 @@ func (m *member) isFast() bool { return m.class < classSlow }
 
 func (m *member) isSuspect() bool { return m.verdict.IsSuspect() }
 
+// isMostlyDown also holds between the faults, so that a moment of health does not cancel the rebuild.
+func (m *member) isMostlyDown() bool { return m.verdict.MostlyDownSince > 0 }
+
 // needsReplacement reports a lasting fault of a node that still answers. A node that is down may only be restarting.
 func (m *member) needsReplacement() bool {
 	return m.class == classSlow && m.verdict.State == health.Slow
@@ -94,6 +97,10 @@ func (m *member) describeStatus() string {
 		return m.getName() + " is " + m.verdict.Describe()
 	case m.node != nil && !m.isActive():
 		return fmt.Sprintf("%s is %s", m.getName(), m.node.State)
+	case m.isMostlyDown():
+		return m.getName() + " is down most of the time"
+	case m.verdict.IsStarved:
+		return m.getName() + " is " + m.verdict.Cause
 	case m.verdict.Probation:
 		return m.getName() + " is on probation after a fault"
 	case !m.intended:

@@ -307,7 +307,9 @@ func (s *shardPlan) listLeavers() (leavers []*member) {
 	if isWaiting && s.view.TableAge-s.view.CatchUpDuration < joinTimeout {
 		return nil
 	}
-	isUnhealthy := func(m *member) bool { return !m.isFast() && (s.mechanisms.MoveReplicas || m.votes == 0) }
+	isUnhealthy := func(m *member) bool {
+		return (!m.isFast() || m.isMostlyDown()) && (s.mechanisms.MoveReplicas || m.votes == 0)
+	}
 	for index := range s.members {
 		if m := &s.members[index]; isCatchingUp(m) || !isWaiting && (!m.intended || isUnhealthy(m)) {
 			leavers = append(leavers, m)

@@ -148,6 +148,7 @@ func New(self quorum.NodeID, mechanisms Mechanisms, monitor *health.Monitor) *Pl
 // SetMap sets the cluster map.
 func (p *Planner) SetMap(clusterMap *placement.Map) {
 	p.noteMapMoves(clusterMap)
+	p.monitor.SetDowntimeLimit(clusterMap.RebuildDelay)
 	p.clusterMap, p.cellNodes = clusterMap, p.cellNodes[:0]
 	own := clusterMap.FindNode(p.self)
 	for index := range clusterMap.Nodes {

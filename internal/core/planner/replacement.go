@@ -69,10 +69,19 @@ func (s *shardPlan) pickMember(matches func(*member) bool) *member {
 
 func (s *shardPlan) needsRebuild(m *member) bool {
 	delay := s.clusterMap.RebuildDelay
-	if m.isFast() || s.now-m.verdict.FaultStart < delay || m.class == classDown && !s.monitor.IsLost(m.id) {
+	faultAge := s.now - m.verdict.FaultStart
+	switch {
+	case m.isFast():
+		return false
+	case faultAge < delay:
+		if !m.isMostlyDown() || s.isSuppressed(changeReplica, m.id, 1) {
+			return false
+		}
+		faultAge = delay + s.now - m.verdict.MostlyDownSince
+	case m.class == classDown && !s.monitor.IsLost(m.id):
 		return false
 	}
-	return s.now-m.verdict.FaultStart >= outageDelayFactor*delay || !s.isOutage(m.getZone())
+	return faultAge >= outageDelayFactor*delay || !s.isOutage(m.getZone())
 }
 
 // isOutage reports that several peers are unhealthy, and that they are over a quarter of all or the whole of zone.
@@ -82,8 +91,9 @@ func (s *shardPlan) isOutage(zone string) bool {
 	for _, id := range s.nodeScratch {
 		if peer := s.describeNode(id, nil); peer.isActive() {
 			nodeCount++
-			failedCount += countIf(peer.verdict.State != health.Healthy)
-			zoneSurvives = zoneSurvives || peer.verdict.State == health.Healthy && peer.getZone() == zone
+			hasFailed := peer.verdict.State != health.Healthy || peer.isMostlyDown()
+			failedCount += countIf(hasFailed)
+			zoneSurvives = zoneSurvives || !hasFailed && peer.getZone() == zone
 		}
 	}
 	return failedCount > 1 && (4*failedCount > nodeCount || !zoneSurvives)

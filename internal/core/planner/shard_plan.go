@@ -63,6 +63,10 @@ func (s *shardPlan) chooseAction() Action {
 	if action := s.planCapacityHandover(); action.Kind != None {
 		return action
 	}
+	if action := s.planLeaderFastTable(); action.Kind != None {
+		return action
+	}
+	s.excuseBriefFault()
 	designated := s.designateLeader()
 	s.protectVotes()
 	s.protectVotesOfFullShard()
@@ -75,6 +79,9 @@ func (s *shardPlan) chooseAction() Action {
 	}
 	if !s.view.Policy.HasCapacity {
 		return s.planFullShardHandover()
+	}
+	if action := s.planStarvationHandover(); action.Kind != None {
+		return action
 	}
 	if action := s.planLoadHandover(); action.Kind != None {
 		return action

@@ -10,6 +10,8 @@ const (
 	retryInterval = 200 * time.Millisecond
 	// optionalInterval paces a node's optional changes, so that a recovery causes no burst.
 	optionalInterval = 100 * time.Millisecond
+	// verdictSpread is the time between the first and the last verdict on nodes that fall silent at once: one heartbeat.
+	verdictSpread = 40 * time.Millisecond
 	// surveyInterval is about the time in which a changed round trip reaches all nodes.
 	surveyInterval = 250 * time.Millisecond
 	// manualLifetime bounds how long an operator's table overrides the planner.

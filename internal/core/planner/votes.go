@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"bunting.example/wqkv/internal/core/health"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
@@ -41,6 +42,23 @@ func (s *shardPlan) protectVotes() {
 		if m := &s.members[index]; m.votes > 0 && !m.isFast() {
 			// The vote returns as soon as the member recovers, which is a second change.
 			m.keepsVote = s.isSuppressed(changeVotes, m.id, 2) || s.expectsReplacement(m)
+		}
+	}
+}
+
+// excuseBriefFault keeps the votes of a shard's only faulty member for downVoterDelay. The others are a fast quorum
+// without it, and most stalls end by then, which saves two changes in each of the node's shards.
+func (s *shardPlan) excuseBriefFault() {
+	faultyCount := countMembers(s.members, func(m *member) bool { return m.verdict.State != health.Healthy })
+	if faultyCount != 1 || s.view.Manual || s.clusterMap.ReplicaCount%2 == 1 || s.needsDemotionForSpeed() { // protectVotes covers an odd count
+		return
+	}
+	for index := range s.members {
+		m := &s.members[index]
+		remaining := m.verdict.FaultStart + downVoterDelay - s.now
+		if m.votes > 0 && m.isSuspect() && !m.verdict.FollowsShutdown && !m.isMostlyDown() && remaining > 0 {
+			m.class = classProbation
+			s.scheduleRecheck(remaining)
 		}
 	}
 }

@@ -3,6 +3,8 @@ package quorum
 import (
 	"math/bits"
 	"slices"
+
+	"bunting.example/wqkv/internal/base/prefetch"
 )
 
 // Kind selects the threshold that a quorum needs. Commits and elections use Write.
@@ -113,6 +115,9 @@ func NewVoters(tables ...Table) Voters {
 	}
 	return voters
 }
+
+// Prefetch prefetches what HasQuorum reads.
+func (v *Voters) Prefetch() { prefetch.Slice(v.tables) }
 
 // WithVotes returns the members that have votes in any table.
 func (v *Voters) WithVotes() Set {

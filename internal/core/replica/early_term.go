@@ -12,8 +12,9 @@ import (
 // noteGrantedPreVote keeps two pre-candidates that grant each other's requests from both raising the term.
 // They may disagree on their priorities, so the lower node ID decides.
 func (r *Replica) noteGrantedPreVote(to quorum.NodeID) {
-	if r.role == preCandidate && to < r.env.Self && !r.env.isSuspect(to) {
+	if to < r.env.Self && !r.env.isSuspect(to) {
 		r.election.ballot.hasPrecedingRival = true
+		r.election.rivalUntil = r.env.Now + minCampaignRetry + 4*r.env.Node.GetHealth(to).RoundTrip
 	}
 }
 

@@ -73,3 +73,22 @@ func TestCrossingPreVotesYieldOneCandidate(t *testing.T) {
 		t.Errorf("%d nodes ask for votes, expected 1", len(votes.intercepted))
 	}
 }
+
+// Node 3 grants the pre-vote of node 2, and a hint makes it start a ballot of its own before node 2 has the reply.
+func TestBallotThatFollowsAGrantedPreVoteSkipsNothing(t *testing.T) {
+	c := startCluster(t, majorityTable)
+	replies := c.drop(filter{kind: replica.PreVoteReply, to: nodeIDs{2}})
+	requests := c.drop(filter{kind: replica.PreVote, from: nodeIDs{2}, to: nodeIDs{3}})
+	votes := c.record(filter{kind: replica.Vote, to: nodeIDs{1}})
+	own := c.drop(filter{kind: replica.PreVote, from: nodeIDs{3}})
+	c.delayMajority(protocol.Version5)
+	own.remove()
+	requests.release()
+	c.nodes[3].receive(&envelope{Message: replica.Message{Kind: replica.CampaignHint, Term: c.getStatus(3).Term}, from: 2, to: 3})
+	c.deliverAll()
+	if len(votes.intercepted) != 0 {
+		t.Errorf("node %d asks for votes while node 2 may do so too, expected no request", votes.intercepted[0].from)
+	}
+	replies.release()
+	c.WaitUntil("a node asks for votes", func() bool { return len(votes.intercepted) > 0 })
+}

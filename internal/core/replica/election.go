@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/shardpolicy"
 )
 
 // election is the candidate's side of an election; vote.go has the voter's.
@@ -30,6 +31,8 @@ type election struct {
 	leaderCheckAt time.Duration
 	// voteOpenUntil bounds the ballot of the candidate that has this replica's vote; 0 once that ballot is known to have ended.
 	voteOpenUntil time.Duration
+	// A ballot that starts before rivalUntil has a preceding rival, whose own may still be open.
+	rivalUntil time.Duration
 
 	ballot ballot
 }
@@ -138,7 +141,7 @@ func (r *Replica) startPreVote() {
 	if r.election.attemptCount == 0 {
 		r.election.firstAttemptAt = r.env.Now
 	}
-	var next ballot
+	next := ballot{hasPrecedingRival: r.env.Now < r.election.rivalUntil}
 	if r.role == preCandidate {
 		next.firstRPCID = r.election.ballot.firstRPCID
 	}
@@ -201,6 +204,16 @@ func (r *Replica) requestVotes() {
 	}
 }
 
+// noteRival follows a refusal that the voter's log does not explain. A candidate's timeout has the backoff of its failed
+// pre-votes, which is seconds after an outage. The refusal measures a round trip, so a split vote needs none of that.
+func (r *Replica) noteRival() {
+	if r.role == candidate && !r.election.ballot.hasRival {
+		timeout := 4 * (minCampaignRetry + max(r.GetLatency(quorum.Write), r.env.Now-r.election.ballot.startedAt))
+		r.election.campaignTimer.reset(min(r.election.campaignTimer.expiresAt, r.env.Now+timeout+r.env.drawJitter(timeout/2)))
+	}
+	r.election.ballot.hasRival = true
+}
+
 // isReplyToBallot checks the kind too, so that no mistake in the range of IDs can make a pre-vote count as a vote.
 func (r *Replica) isReplyToBallot(reply *Message) bool {
 	matchesRole := r.role == preCandidate && reply.Kind == PreVoteReply || r.role == candidate && reply.Kind == VoteReply
@@ -240,7 +253,9 @@ func (r *Replica) handleVoteReply(from quorum.NodeID, reply *Message) {
 		}
 	case !reply.Accepted:
 		r.election.ballot.refused = r.election.ballot.refused.With(index)
-		r.election.ballot.hasRival = r.election.ballot.hasRival || !reply.Position.IsAfter(r.log.last)
+		if !reply.Position.IsAfter(r.log.last) {
+			r.noteRival()
+		}
 		r.election.ballot.betterCandidate.consider(from, reply, r.log.last)
 		if r.retryWithEntriesOfVoter(from, reply) {
 			return
@@ -252,7 +267,13 @@ func (r *Replica) handleVoteReply(from quorum.NodeID, reply *Message) {
 func (r *Replica) countVotes() {
 	switch {
 	case r.maySkipLatePreVotes():
-		r.startElectionWithChange(r.planRequestedChange())
+		change, mustWait := r.planRequestedChange()
+		waitDeadline := r.election.firstAttemptAt + shardpolicy.MaxReserveLatency
+		if !mustWait || r.env.Now >= waitDeadline {
+			r.startElectionWithChange(change)
+		} else {
+			r.election.ballot.retransmitAt = min(r.election.ballot.retransmitAt, waitDeadline)
+		}
 	case !r.election.ballot.flushed || r.lacksCommittedEntry() || !r.members.hasQuorum(r.env, quorum.Write, r.election.ballot.replies):
 		if !r.members.voters.ReachesThreshold(quorum.Write, r.getPolicy().Responsive&^r.election.ballot.refused) {
 			r.sendCampaignHint()

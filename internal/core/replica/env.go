@@ -84,16 +84,36 @@ type Env struct {
 	Batch                   []byte
 	OpenBatch, FlushedBatch uint64
 	// BatchUrgent is set when a client or an election waits for the open batch.
-	BatchUrgent bool
+	BatchUrgent      bool
+	acknowledgements acknowledgementQueues
 
 	// LastRPCID starts at a random value at every boot, so IDs never repeat across restarts.
 	LastRPCID uint64
 
 	Counters Counters
 
+	// replicas is indexed by shard, and nil where the node has none.
+	replicas []*Replica
+	// freeRounds are reused so that reads do not allocate. The last is the most likely to be in the CPU's cache.
+	freeRounds []*readRound
+
 	// Arguments of Node's methods live here because they would otherwise escape to the heap.
 	message      Message
 	policyInputs shardpolicy.Inputs
+}
+
+func (e *Env) addReplica(added *Replica) {
+	missingCount := max(int(added.shard)+1-len(e.replicas), 0)
+	e.replicas = append(e.replicas, make([]*Replica, missingCount)...)
+	e.replicas[added.shard] = added
+}
+
+// findReplica returns nil if the node has no replica of shard.
+func (e *Env) findReplica(shard quorum.ShardID) *Replica {
+	if int(shard) >= len(e.replicas) {
+		return nil
+	}
+	return e.replicas[shard]
 }
 
 func (e *Env) newRPCID() uint64 {

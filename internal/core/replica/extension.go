@@ -16,8 +16,13 @@ func (m *Message) AppendTo(dst []byte) []byte {
 	if m.Kind <= kindMask && m.Flags&quorum.Unflushed == 0 {
 		return m.appendFields(dst)
 	}
-	wrapper := Message{Kind: Handover, Shard: m.Shard, Position: extensionPosition, Payload: m.appendFields([]byte{byte(m.Kind) &^ kindMask})}
-	return wrapper.appendFields(dst)
+	// The wrapper needs the length of its payload first. That is encoded in dst, and then overwritten, which saves an allocation.
+	start := len(dst)
+	dst = m.appendFields(append(dst, byte(m.Kind)&^kindMask))
+	payloadEnd := len(dst)
+	wrapper := Message{Kind: Handover, Shard: m.Shard, Position: extensionPosition, Payload: dst[start:]}
+	dst = wrapper.appendFields(dst)
+	return append(dst[:start], dst[payloadEnd:]...)
 }
 
 // Decode reads one message. Payload aliases the reader's data.

@@ -78,6 +78,11 @@ func (r *Replica) handleAppend(from quorum.NodeID, message *Message) {
 
 // mergeEntries takes entries of the current term's leader that follow index, where the logs match. It returns the last one's index, or false after a halt.
 func (r *Replica) mergeEntries(index uint64, entries []byte) (lastIndex uint64, isMerged bool) {
+	// Commands after the end of the log conflict with nothing, and no other state tracks them.
+	if index == r.log.last.Index && !r.IsHalted() {
+		entries = r.log.appendCommands(entries)
+		index = r.log.last.Index
+	}
 	for reader := codec.NewReader(entries); reader.Len() > 0; {
 		next := readEntry(&reader)
 		if index++; !r.checkCommitted(Position{next.term, index}) {

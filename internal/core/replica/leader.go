@@ -21,6 +21,8 @@ type leadership struct {
 	quorumLostAt time.Duration
 	// hasNewAcknowledgement avoids recounting votes when nothing has changed.
 	hasNewAcknowledgement bool
+	// hasFullWindow is true if the last replicate left out entries that an acknowledgement may let it send.
+	hasFullWindow bool
 	// lastRestartRPCID is the last request before the newest incarnation of any member became known.
 	lastRestartRPCID uint64
 	// lastRecoveryEntry is the index of this term's newest recovery entry for another member, or 0.
@@ -156,7 +158,7 @@ func (r *Replica) tickLeader() {
 	if own == nil || !r.getPolicy().Eligible.Has(r.members.selfIndex) {
 		r.handOver()
 	}
-	if own != nil && len(r.deferred) == 0 && (own.matchIndex < r.log.last.Index || own.flags != r.getFlags()) {
+	if own != nil && !r.isAwaitingFlush() && (own.matchIndex < r.log.last.Index || own.flags != r.getFlags()) {
 		r.acknowledgeOwnLog()
 	}
 	r.postponeObservedRecoveries()

@@ -42,8 +42,26 @@ func readEntry(reader *codec.Reader) entry {
 	return entry{term: reader.Uvarint(), kind: entryKind(reader.Byte()), payload: reader.Bytes()}
 }
 
+// measureCommand returns the size of the command entry that encoded starts with, or 0 if it starts with no whole one.
+// It is the part of readEntry that a follower needs for nearly every entry, without a call for each field.
+func measureCommand(encoded []byte) (term uint64, size, payloadBytes int) {
+	term, termBytes := binary.Uvarint(encoded)
+	if termBytes <= 0 || termBytes == len(encoded) || entryKind(encoded[termBytes]) != commandEntry {
+		return 0, 0, 0
+	}
+	length, lengthBytes := binary.Uvarint(encoded[termBytes+1:])
+	headerBytes := termBytes + 1 + lengthBytes
+	if lengthBytes <= 0 || length > uint64(len(encoded)-headerBytes) {
+		return 0, 0, 0
+	}
+	return term, headerBytes + int(length), int(length)
+}
+
 // checkEntries reports whether encoded is a well-formed run of entries.
 func checkEntries(encoded []byte) bool {
+	for _, size, _ := measureCommand(encoded); size > 0; _, size, _ = measureCommand(encoded) {
+		encoded = encoded[size:]
+	}
 	reader := codec.NewReader(encoded)
 	for reader.Len() > 0 {
 		next := readEntry(&reader)
@@ -126,6 +144,22 @@ func (l *entryLog) append(next entry) {
 	l.data = codec.AppendBytes(l.data, next.payload)
 	l.slots = append(l.slots, entrySlot{term: next.term, end: len(l.data), payloadBytes: uint32(len(next.payload)), kind: next.kind})
 	l.last = Position{next.term, l.last.Index + 1}
+}
+
+// appendCommands appends the command entries that encoded starts with, in one copy, and returns the entries after them.
+func (l *entryLog) appendCommands(encoded []byte) (rest []byte) {
+	offset := 0
+	for {
+		term, size, payloadBytes := measureCommand(encoded[offset:])
+		if size == 0 {
+			break
+		}
+		offset += size
+		l.slots = append(l.slots, entrySlot{term: term, end: len(l.data) + offset, payloadBytes: uint32(payloadBytes), kind: commandEntry})
+		l.last = Position{term, l.last.Index + 1}
+	}
+	l.data = append(l.data, encoded[:offset]...)
+	return encoded[offset:]
 }
 
 func (l *entryLog) truncateAfter(index uint64) {

@@ -10,6 +10,7 @@ import (
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/filesync"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/planner"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -146,7 +147,8 @@ func (n *node) flush() bool {
 		return false
 	}
 	n.disk.batches = append(n.disk.batches, n.env.Batch)
-	n.env.Batch, n.env.FlushedBatch, n.env.OpenBatch = nil, n.env.OpenBatch, n.env.OpenBatch+1
+	n.env.Batch, n.env.OpenBatch = nil, n.env.OpenBatch+1
+	n.env.CompleteBatch(func(quorum.ShardID) {})
 	n.replica.NoteFlush()
 	return true
 }
@@ -185,6 +187,7 @@ func (c *cluster) start(ids ...quorum.NodeID) {
 			RecoveryTimeout: recoveryTimeout, RetainedLogBytes: 1 << 20, RetainedLogBudgetBytes: 1 << 30, Hedging: true, HasHeardWitnesses: true, IsDiskVerified: true,
 			FlushedBatch: batchCount, OpenBatch: batchCount + 1, LineageID: n.lineageID,
 		}}
+		n.env.Files.Init(&n.env.Env, nil, filesync.Options{})
 		n.crashed, n.paused, n.diskStalled, n.inbox = false, false, false, nil
 		n.incarnation++
 		if n.disk.checkpoints == nil {

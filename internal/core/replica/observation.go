@@ -33,7 +33,7 @@ func (r *Replica) repliesBeforeFlush() bool {
 }
 
 func (r *Replica) isFlushOverdue() bool {
-	return r.env.DiskFailed || r.recovery.isRevoked || len(r.deferred) > 0 && r.env.Now-r.disk.deferringSince >= RoundTimeout
+	return r.env.DiskFailed || r.recovery.isRevoked || r.isAwaitingFlush() && r.env.Now-r.disk.deferringSince >= RoundTimeout
 }
 
 // revokeVerification makes the replica count as rebooted until it has recovered, in this process and the next.

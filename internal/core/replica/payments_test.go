@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/coordinator"
 	"bunting.example/wqkv/internal/core/filesync"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/shard"
@@ -34,3 +35,7 @@ func (n *node) EncodeAppliedIndexes() []byte { return nil }
 func (n *node) SendClockMessage(quorum.NodeID, shard.ClockMessage) { panic("unexpected clock message") }
 
 func (n *node) FindMajorityLoss(quorum.ShardID) (since time.Duration, isLost bool) { return 0, false }
+
+func (n *node) SendPaymentStep(coordinator.Tag, *command.Command) {
+	panic("unexpected step of a payment")
+}

@@ -5,6 +5,7 @@ import "bunting.example/wqkv/internal/core/quorum"
 // peer is what a replica knows of one member, itself included.
 type peer struct {
 	node quorum.NodeID
+	progress
 	// lastBootID and lastFlags come from the latest reply of any kind. They restart
 	// timers and steer the policy; quorums use the flags stored with each reply.
 	lastBootID uint64
@@ -14,7 +15,6 @@ type peer struct {
 	silence          silenceTimers
 	repair           repairCopy
 	notice           catchUpNotice
-	progress
 }
 
 // getLatestFlags returns the flags of a member's latest reply, or this replica's present ones.

@@ -73,8 +73,11 @@ type persistence struct {
 	savedIndex           uint64
 	savedCommit          uint64
 	savedAt              time.Duration
-	// deferringSince is when the queue of deferred replies was last empty.
+	// deferringSince is when isAwaitingFlush was last false.
 	deferringSince time.Duration
+	// While acknowledgedBatch is unflushed, its queue in Env has this replica's acknowledgement at acknowledgementIndex.
+	acknowledgedBatch    uint64
+	acknowledgementIndex int
 }
 
 func (r *Replica) beginRecord(kind recordKind) []byte {
@@ -182,11 +185,13 @@ func (r *Replica) replyAfterFlush(to quorum.NodeID, message Message) {
 	if message.Urgent && r.disk.lastBatch == r.env.OpenBatch {
 		r.env.BatchUrgent = true
 	}
-	if len(r.deferred) == 0 {
+	if !r.isAwaitingFlush() {
 		r.disk.deferringSince = r.env.Now
 	}
 	r.sendUnflushedCopy(to, message)
-	r.deferred.add(deferredReply{r.disk.lastBatch, to, message})
+	if !r.queueAcknowledgement(to, &message) {
+		r.deferred.add(deferredReply{r.disk.lastBatch, to, message})
+	}
 }
 
 // HasDeferredReplies reports whether the replica waits for NoteFlush.

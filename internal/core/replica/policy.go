@@ -15,6 +15,8 @@ type cachedPolicy struct {
 	healthEpoch uint64
 	// successorIndex is the member that this replica names while it leads, or -1.
 	successorIndex int
+	// sharedReadTargets is the result of selectSharedReadTargets.
+	sharedReadTargets quorum.Set
 	// latencyLimit outlives each refresh.
 	latencyLimit latencyLimit
 	shardpolicy.Policy
@@ -51,6 +53,7 @@ func (r *Replica) refreshPolicy() {
 	if !r.env.Hedging {
 		policy.Fastest = [2]quorum.Set{r.members.voters.WithVotes(), r.members.voters.WithVotes()}
 	}
+	policy.sharedReadTargets = r.selectSharedReadTargets(inputs.Recovering)
 	if r.env.FastTakeover && r.members.selfIndex >= 0 {
 		policy.successorIndex = policy.SelectSuccessor(policy.Fastest[quorum.Write] & policy.Responsive &^ quorum.Set(0).With(r.members.selfIndex))
 	}
@@ -76,6 +79,11 @@ func (e *Env) prefersToLeader(candidate, leader quorum.NodeID, isCampaignDue boo
 	// A verdict can lapse when a delayed leader's frames begin to arrive, which must not cancel its replacement.
 	isSuspect := health.Suspect || health.Stalled && isCampaignDue
 	return isSuspect && (health.Down || !e.isSuspect(candidate))
+}
+
+func (e *Env) mayServeAsReserve(node quorum.NodeID) bool {
+	health := e.Node.GetHealth(node)
+	return !health.Down && !health.Limited && !health.ShuttingDown && health.RoundTrip+health.Flush < shardpolicy.MaxReserveLatency
 }
 
 func (e *Env) isSuspect(node quorum.NodeID) bool      { return e.Node.GetHealth(node).Suspect }

@@ -21,18 +21,24 @@ const (
 
 // progress is the leader's record of one member, valid for one term.
 type progress struct {
+	// The first fields share a cache line, because every commit reads them for all members.
 	state progressState
+	// These are explained in observation.go.
+	isObserved, hasRepliedEarly bool
+	// mayRecoverEarly is true if the member was observed while its recoveryEntry preceded another member's, or by a reply from before it recovered.
+	mayRecoverEarly bool
 	// matchIndex is flushed on the member, and flags came in the reply that said so.
-	matchIndex uint64
 	flags      quorum.Flags
+	matchIndex uint64
 	nextIndex  uint64
+	// urgentIndex is the last index that the member was asked to flush at once.
+	urgentIndex uint64
+
 	// firstIndex is where the send window starts until matchIndex passes it.
 	firstIndex uint64
 	window     sendWindow
 	// repliedAt is the time of the last reply to an append, or of the delivery of a state copy.
 	repliedAt time.Duration
-	// urgentIndex is the last index that the member was asked to flush at once.
-	urgentIndex uint64
 
 	// bootID is the incarnation that matchIndex refers to, and recoveryEntry ends its recovery.
 	bootID, recoveryEntry uint64
@@ -42,10 +48,6 @@ type progress struct {
 	unconfirmedRPCID         uint64
 	// needsReply asks for one more reply without doubting the last.
 	needsReply bool
-	// These are explained in observation.go.
-	isObserved, hasRepliedEarly bool
-	// mayRecoverEarly is true if the member was observed while its recoveryEntry preceded another member's, or by a reply from before it recovered.
-	mayRecoverEarly bool
 
 	sentCommit, acknowledgedCommit uint64
 	// awaitedCommit is the index that the member's reads or its recovery wait for, or 0.

@@ -71,16 +71,19 @@ func (r *Replica) catchUpCoordinator(node quorum.NodeID) {
 func (r *Replica) handleReadReply(from quorum.NodeID, reply *Message) {
 	// The round keeps the flags as sent, because the log can change before it is counted.
 	received := buildReadReply(from, reply)
-	if member := r.members.findPeer(from); member != nil {
-		qualified := *reply
-		qualified.Flags = r.qualifyFlags(received)
-		r.noteReply(member, quorum.Read, &qualified)
-	}
+	r.noteReadReply(received)
 	for _, round := range r.barriers.rounds {
 		if round.rpcID == reply.RPCID && !round.hasReply(from) {
 			round.replies = append(round.replies, received)
 			return
 		}
+	}
+}
+
+func (r *Replica) noteReadReply(received readReply) {
+	member := r.members.findPeer(received.node)
+	if member != nil {
+		r.noteReply(member, quorum.Read, &Message{Kind: ReadReply, BootID: received.bootID, Flags: r.qualifyFlags(received)})
 	}
 }
 
@@ -113,15 +116,16 @@ func (r *Replica) collectPositions(round *readRound, limit Position) quorum.Repl
 }
 
 func (r *Replica) advanceBarriers() {
-	r.barriers.retireRounds(r.application, r.evaluateRound)
+	r.retireRounds(r.evaluateRound)
 	if !r.barriers.canStartRound() {
 		return
 	}
-	round := r.barriers.startRound(r.env)
+	round := r.barriers.closeBarrier(r.env, r.env.newRPCID())
+	r.barriers.rounds = append(r.barriers.rounds, round)
 	round.hadReachableQuorum = r.reachesReadQuorum()
 	r.env.Counters.ReadRounds++
 	if round.askedCount = r.askForPositions(round, r.getPolicy().Fastest[quorum.Read]); round.askedCount == 0 {
-		r.barriers.retireRounds(r.application, r.evaluateRound)
+		r.retireRounds(r.evaluateRound)
 	} else if index := r.members.findIndex(r.leader); index >= 0 && !r.IsLeader() {
 		// The leader's reply brings the log, but the round does not depend on it.
 		r.askForPositions(round, quorum.Set(0).With(index)&^r.getPolicy().Fastest[quorum.Read])
@@ -173,7 +177,7 @@ func (r *Replica) expireBarriers() {
 	if len(r.barriers.rounds) == 0 {
 		return
 	}
-	r.barriers.retireRounds(r.application, func(round *readRound) (BarrierResult, bool) {
+	r.retireRounds(func(round *readRound) (BarrierResult, bool) {
 		// The onset of a network delay looks like a partition until the first late frames arrive, so only a round that began without a quorum ends early,
 		// and none just after most peers fell silent.
 		timeout := RoundTimeout

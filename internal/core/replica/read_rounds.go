@@ -7,18 +7,20 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
-// barriers has each requested barrier either open or in one round, until retireRounds finishes it once.
+// barriers has each requested barrier open, in one round or in a shared round, until finishRound finishes it once.
 type barriers struct {
 	// openBarrier is the next round, which Flush sends; 0 if none is requested.
 	openBarrier, lastBarrier BarrierID
 	rounds                   []*readRound
-	// freeRounds are reused so that reads do not allocate.
-	freeRounds []*readRound
 	// receivesBatches is true if the leader's last entries came without urgency.
 	receivesBatches bool
 }
 
-const maxRoundsInFlight = 32
+const (
+	// maxRoundsInFlight bounds the rounds that a replica starts by itself, and a node's shared rounds.
+	maxRoundsInFlight = 32
+	maxFreeRounds     = 2048
+)
 
 type readRound struct {
 	id                BarrierID
@@ -70,33 +72,43 @@ func (b *barriers) canStartRound() bool {
 	return b.openBarrier != 0 && len(b.rounds) < maxRoundsInFlight
 }
 
-// startRound closes the open barrier, so that no later read joins it.
-func (b *barriers) startRound(env *Env) *readRound {
-	var round *readRound
-	if count := len(b.freeRounds); count > 0 {
-		round, b.freeRounds = b.freeRounds[count-1], b.freeRounds[:count-1]
-	} else {
-		round = &readRound{}
-	}
-	*round = readRound{id: b.openBarrier, rpcID: env.newRPCID(), sentAt: env.Now, replies: round.replies[:0]}
-	b.openBarrier, b.rounds = 0, append(b.rounds, round)
+// closeBarrier returns the round of the open barrier, which no later read joins.
+func (b *barriers) closeBarrier(env *Env, rpcID uint64) *readRound {
+	round := takeFreeElement(&env.freeRounds)
+	*round = readRound{id: b.openBarrier, rpcID: rpcID, sentAt: env.Now, replies: round.replies[:0]}
+	b.openBarrier = 0
 	return round
 }
 
+// takeFreeElement removes the last element of free, or returns a new one.
+func takeFreeElement[Element any](free *[]*Element) *Element {
+	last := len(*free) - 1
+	if last < 0 {
+		return new(Element)
+	}
+	element := (*free)[last]
+	*free = (*free)[:last]
+	return element
+}
+
 // retireRounds finishes the barriers that evaluate has a result for.
-func (b *barriers) retireRounds(application Application, evaluate func(*readRound) (result BarrierResult, isFinished bool)) {
+func (r *Replica) retireRounds(evaluate func(*readRound) (result BarrierResult, isFinished bool)) {
+	b := &r.barriers
 	remaining := b.rounds[:0]
 	for _, round := range b.rounds {
-		result, isFinished := evaluate(round)
-		if !isFinished {
+		if result, ok := evaluate(round); ok {
+			r.finishRound(round, result)
+		} else {
 			remaining = append(remaining, round)
-			continue
-		}
-		application.FinishBarrier(round.id, result)
-		if len(b.freeRounds) < maxRoundsInFlight/4 {
-			b.freeRounds = append(b.freeRounds, round)
 		}
 	}
 	clear(b.rounds[len(remaining):])
 	b.rounds = remaining
+}
+
+func (r *Replica) finishRound(round *readRound, result BarrierResult) {
+	r.application.FinishBarrier(round.id, result)
+	if len(r.env.freeRounds) < maxFreeRounds {
+		r.env.freeRounds = append(r.env.freeRounds, round)
+	}
 }

@@ -24,6 +24,7 @@ type recovery struct {
 func (r *Replica) beginRecovery() {
 	r.recovery = recovery{bootID: r.env.newBootID(), recovering: true}
 	r.deferred = nil
+	r.disk.acknowledgedBatch = 0
 }
 
 func (r *Replica) finishRecovery() {

@@ -10,7 +10,7 @@ import (
 	"bunting.example/wqkv/internal/testsupport/scripted"
 )
 
-// The rules A, B and C are those of docs/protocol.md.
+// The rules A, B and C are those of docs/recovery.md.
 
 // pollReads reads through a node for the given duration, or until a read is not refused.
 func (c *cluster) pollReads(id quorum.NodeID, duration time.Duration) (result command.Result) {

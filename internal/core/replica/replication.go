@@ -11,6 +11,7 @@ func (r *Replica) replicate() {
 	if r.disk.savedIndex < r.log.last.Index {
 		r.acknowledgeOwnLog()
 	}
+	r.leadership.hasFullWindow = false
 	if r.log.commitIndex == r.log.last.Index && r.leadership.broadcastIndex < r.log.commitIndex {
 		return
 	}
@@ -25,6 +26,7 @@ func (r *Replica) replicate() {
 			if !r.sendEntries(member, true) && member.nextIndex > r.log.last.Index {
 				r.sendAppend(member, r.log.last.Index, true)
 			}
+			r.leadership.hasFullWindow = r.leadership.hasFullWindow || member.nextIndex <= r.log.last.Index
 		}
 	}
 }

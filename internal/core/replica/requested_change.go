@@ -8,7 +8,7 @@ package replica
 //  3. The winner counts that vote as an acknowledgement of the entry, and the fast members acknowledge it in the new term.
 //
 // Raft counts acknowledgements only for entries of the leader's term, because a log that ends in an intermediate term
-// could lack an older entry and still win. No term lies between these two. docs/protocol.md has the argument.
+// could lack an older entry and still win. No term lies between these two. docs/failover.md has the argument.
 
 import (
 	"time"
@@ -38,17 +38,46 @@ type requestedChange struct {
 const predecessorWaitDivisor = 8
 
 // planRequestedChange precedes an election that skips the late pre-votes. The accepted ones came from members that are not recovering.
-func (r *Replica) planRequestedChange() requestedChange {
+// If the fast voters are too few, it adds the reserves, and mustWait is true while one has yet to answer.
+func (r *Replica) planRequestedChange() (change requestedChange, mustWait bool) {
 	if r.env.Planner == nil || r.leader == 0 || r.members.getConfig().isJoint() {
-		return requestedChange{}
+		return requestedChange{}, false
 	}
-	var fastVoters []quorum.NodeID
-	for index, node := range r.members.voters.Nodes {
-		if (r.members.voters.WithVotes() &^ r.getPolicy().Suspect).Has(index) {
-			fastVoters = append(fastVoters, node)
+	fastVoters := r.members.voters.WithVotes() &^ r.getPolicy().Suspect
+	if change = r.planChangeFor(fastVoters); change.predecessor != 0 {
+		return change, false
+	}
+	ready, awaited := r.findReserves(fastVoters)
+	if ready != 0 {
+		change = r.planChangeFor(fastVoters | ready)
+	}
+	return change, change.predecessor == 0 && awaited != 0
+}
+
+// findReserves classifies the other members that answer far sooner than a slow round: those that have lost their vote
+// to an earlier fault, and those whose fault is mild. A ready one has granted the pre-vote, and has the current table.
+func (r *Replica) findReserves(fastVoters quorum.Set) (ready, awaited quorum.Set) {
+	for index := range r.members.peers {
+		member := &r.members.peers[index]
+		switch {
+		case fastVoters.Has(index) || index == r.members.selfIndex || member.node == r.leader || !r.env.mayServeAsReserve(member.node):
+		case !r.election.ballot.replies.Accepted.Has(index): // one that has refused will soon find the leader down too
+			awaited = awaited.With(index)
+		case r.log.contains(member.electionPosition) && !r.members.getConfig().position.IsAfter(member.electionPosition):
+			ready = ready.With(index)
 		}
 	}
-	table, reason, found := r.env.Planner.PlanFastTable(r.shard, fastVoters)
+	return ready, awaited
+}
+
+func (r *Replica) planChangeFor(members quorum.Set) requestedChange {
+	var nodes []quorum.NodeID
+	for index, node := range r.members.voters.Nodes {
+		if members.Has(index) {
+			nodes = append(nodes, node)
+		}
+	}
+	table, reason, found := r.env.Planner.PlanFastTable(r.shard, nodes)
 	if !found {
 		return requestedChange{}
 	}

@@ -122,6 +122,9 @@ func TestConditionalVoteKeepsItsEntriesBehindAnotherDeferredReply(t *testing.T) 
 	c.drop(filter{kind: replica.Append, from: nodeIDs{1}})
 	c.setDiskStalled(true, 1)
 	c.Submit(1, c.BuildPut("uncommitted"))
+	c.deliverAll()
+	// The refusal of this outdated request waits for the flush.
+	c.nodes[1].receive(&envelope{Message: replica.Message{Kind: replica.Vote}, from: 3, to: 1})
 	c.nodes[2].env.Planner = fastPairPlanner{}
 	c.suppressCampaigns(2)
 	c.drop(filter{kind: replica.PreVote, to: nodeIDs{1}})
@@ -130,4 +133,30 @@ func TestConditionalVoteKeepsItsEntriesBehindAnotherDeferredReply(t *testing.T) 
 	c.deliverAll()
 	held.deliverHop()
 	c.Put(2, "new")
+}
+
+// reservePlanner finds a table only with node 6.
+type reservePlanner struct{ table quorum.Table }
+
+func (p reservePlanner) PlanFastTable(_ quorum.ShardID, ready []quorum.NodeID) (table quorum.Table, reason string, found bool) {
+	return p.table, "test", slices.Contains(ready, 6)
+}
+
+// Node 6 is fast and has no vote. It may gain one only if it has the current table.
+func TestRequestedChangePromotesAMemberThatHasTheTable(t *testing.T) {
+	for _, hasTable := range []bool{true, false} {
+		c := startCluster(t, buildTable(3, 3, 1, 1, 1, 1, 1, 0))
+		if !hasTable {
+			c.drop(filter{kind: replica.Append, to: nodeIDs{6}})
+		}
+		c.beginReweight(1, buildTable(3, 3, 1, 1, 1, 1, 1, 0))
+		c.Advance(settleDelay)
+		c.nodes[2].env.Planner = reservePlanner{buildTable(3, 3, 1, 1, 1, 1, 0, 1)}
+		c.nodes[6].lateNodes = nodeIDs{1, 4, 5}
+		c.suppressCampaigns(2)
+		c.delayMajority(protocol.Version5)
+		if status := c.getStatus(1); (status.Table.GetVotes(6) == 1) != hasTable || status.IsLeader {
+			t.Errorf("node 1 has the status %+v, expected a follower that has promoted node 6: %t", status, hasTable)
+		}
+	}
 }

@@ -92,6 +92,7 @@ func (i *Image) Restore(application Application, shard quorum.ShardID, hasCheckp
 // Attach makes a restored replica, recovering, part of the node that owns env.
 func (r *Replica) Attach(env *Env) {
 	r.env = env
+	env.addReplica(r)
 	r.beginRecovery()
 	r.activateConfig()
 	if r.disk.baseBatch == 0 {

@@ -27,6 +27,15 @@ func (r *Replica) RouteWrite(receivedAt time.Duration) (target quorum.NodeID, is
 	return target, true
 }
 
+// GetQueueTimeout returns how long a write may wait for a leader or a quorum, beyond the predicted latency. Just after most peers
+// fell silent, a leader or candidate waits for their first late frames: a refusal and a paced resend would outlast the call.
+func (r *Replica) GetQueueTimeout() time.Duration {
+	if (r.IsLeader() || r.role == candidate) && r.env.isUnsettled() {
+		return RoundTimeout
+	}
+	return QueueTimeout
+}
+
 // routeToCandidate returns the candidate that has this replica's vote, if all peers have just turned slow.
 // Its first Append would name it two delays later, and a write that waited for that would time out.
 func (r *Replica) routeToCandidate() quorum.NodeID {
@@ -39,14 +48,19 @@ func (r *Replica) routeToCandidate() quorum.NodeID {
 // RouteRead returns the successor of a stalled leader, for a read that waits for the commit of index. It asks the leader to report that commit.
 func (r *Replica) RouteRead(index uint64, receivedAt time.Duration) (target quorum.NodeID) {
 	r.requestCommit(index)
-	if r.GetLatency(quorum.Read) >= slowRoundLatency && r.env.isUnsettled() {
-		return 0 // every peer looks stalled, and a redirect would cost the read another slow round
+	if r.seesAllPeersStalled() {
+		return 0 // a redirect would cost the read another slow round
 	}
 	// The leader may have answered a probe and stalled since.
 	if target = r.routeToLeader(max(receivedAt, r.env.Now-r.getHedgeDelay(quorum.Write))); target == r.leader {
 		return 0
 	}
 	return target
+}
+
+// seesAllPeersStalled reports that most peers have just turned slow, so that a stall is no evidence against the leader.
+func (r *Replica) seesAllPeersStalled() bool {
+	return r.GetLatency(quorum.Read) >= slowRoundLatency && r.env.isUnsettled()
 }
 
 // routeToLeader returns the target of a request that has needed the leader since the given time.

@@ -81,7 +81,7 @@ func (r *Replica) remindSuccessor() {
 
 func (r *Replica) canTakeOver() bool {
 	return (r.role == follower || r.role == preCandidate) && !r.recovery.recovering && !r.isLoading && !r.env.DiskFailed && r.env.Now >= r.takeover.retryAt &&
-		r.members.selfIndex >= 0 && r.getPolicy().Eligible.Has(r.members.selfIndex) && !r.getPolicy().IsSelfSuspect
+		r.members.selfIndex >= 0 && r.getPolicy().Eligible.Has(r.members.selfIndex) && !r.getPolicy().IsSelfSuspect && !r.seesAllPeersStalled()
 }
 
 func (r *Replica) startPoll() {

@@ -41,3 +41,34 @@ func TestUnsettledFollowerKeepsAWaitingReadOnASlowNetwork(t *testing.T) {
 		c.ExpectStatus(read, command.StatusOK)
 	}
 }
+
+func TestLeaderKeepsAWriteThatStartsAsPeersFallSilent(t *testing.T) {
+	c := startCluster(t, majorityTable)
+	leader := c.nodes[1]
+	leader.lateNodes = nodeIDs{2, 3, 4, 5}
+	leader.isUnsettled = true
+	leader.env.HealthEpoch++
+	write := c.Submit(1, c.BuildPut("new"))
+	c.expectPending(write, 800*time.Millisecond)
+	leader.lateNodes = nil
+	leader.env.HealthEpoch++
+	c.ExpectStatus(write, command.StatusOK)
+}
+
+func TestUnsettledSuccessorStartsNoTakeoverOnASlowNetwork(t *testing.T) {
+	for _, isUnsettled := range []bool{false, true} {
+		c := startCluster(t, majorityTable)
+		successor := c.nodes[2]
+		successor.env.FastTakeover = true
+		successor.receive(&envelope{Message: replica.Message{Kind: replica.CampaignHint, NamesSuccessor: true, Term: c.getStatus(2).Term}, from: 1, to: 2})
+		successor.roundTrip = 800 * time.Millisecond
+		successor.probeState = replica.ProbeStalled
+		successor.isUnsettled = isUnsettled
+		successor.env.HealthEpoch++
+		c.Submit(2, c.BuildPut("new"))
+		c.Advance(10 * time.Millisecond)
+		if pollCount := successor.env.Counters.TakeoverPolls; (pollCount == 0) != isUnsettled {
+			t.Errorf("the successor has started %d polls, expected none: %t", pollCount, isUnsettled)
+		}
+	}
+}

@@ -20,6 +20,7 @@ func (a *application) NoteTruncation(index uint64) {
 func (a *application) NoteStepDown() {
 	(*Shard)(a).abandonProposals()
 	(*Shard)(a).abandonDeliveries()
+	(*Shard)(a).abandonPayments()
 	a.clock.lastIndex, a.clock.query = 0, clockQuery{}
 	a.isSecretLogged = false
 	a.versionEntry = versionEntry{}

@@ -8,8 +8,6 @@ package shard
 import (
 	"sync"
 
-	"bunting.example/wqkv/internal/core/command"
-	"bunting.example/wqkv/internal/core/keys"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/outcome"
 	"bunting.example/wqkv/internal/core/payment"
@@ -22,6 +20,9 @@ const (
 	// maxRetainedJobBytes bounds the buffer that a shard keeps between jobs.
 	maxRetainedJobBytes = 64 << 10
 )
+
+// appliers saves each job the clearing of a batch.
+var appliers = sync.Pool{New: func() any { return new(kv.Applier) }}
 
 // ApplyJob applies a run of committed entries, none of them a configuration, to a store.
 type ApplyJob struct {
@@ -59,21 +60,16 @@ func (j *ApplyJob) applyPending() {
 	if j.store == nil {
 		return
 	}
-	var prefetcher keys.Prefetcher
-	var result command.Result
+	applier := appliers.Get().(*kv.Applier)
 	offset := 0
 	for payload, isCommand := range j.entries.IterateEntries {
-		if offset%keys.PrefetchBatchSize == 0 {
-			for _, keyHash := range j.keyHashes[offset:min(offset+keys.PrefetchBatchSize, len(j.keyHashes))] {
-				prefetcher.AddKey(j.store.GetKeys(), keyHash)
-			}
-			prefetcher.Flush()
-		}
 		if isCommand {
-			j.store.Apply(j.firstIndex+uint64(offset), payload, j.keyHashes[offset], &result)
+			applier.AddEntry(j.store, j.firstIndex+uint64(offset), payload, j.keyHashes[offset])
 		}
 		offset++
 	}
+	applier.Flush()
+	appliers.Put(applier)
 	if j.store = nil; cap(j.entries) > maxRetainedJobBytes {
 		j.entries, j.keyHashes = nil, nil
 	}
@@ -85,8 +81,10 @@ type stateMachine struct {
 	job   ApplyJob
 	// hasJob is true from the start of a job until the next getStore.
 	hasJob bool
-	// These are the store's when that job began.
-	dataBytesBeforeJob       int64
+	// dataBytes is the store's, or its size when that job began, if hasDataBytes. That lasts until the next use of the store.
+	hasDataBytes bool
+	dataBytes    int64
+	// conversionIndexBeforeJob is the store's when that job began.
 	conversionIndexBeforeJob uint64
 }
 
@@ -94,6 +92,7 @@ func (m *stateMachine) getStore() *kv.Store {
 	if m.hasJob {
 		m.finishJob()
 	}
+	m.hasDataBytes = false
 	return m.store
 }
 
@@ -105,15 +104,15 @@ func (m *stateMachine) finishJob() {
 	m.job.mutex.Lock()
 	defer m.job.mutex.Unlock()
 	m.job.applyPending()
-	m.hasJob = false
+	m.hasJob, m.hasDataBytes = false, false
 }
 
 // estimateDataBytes never waits for a job, and so may omit one tick's entries.
 func (m *stateMachine) estimateDataBytes() int64 {
-	if m.hasJob {
-		return m.dataBytesBeforeJob
+	if !m.hasDataBytes {
+		m.dataBytes, m.hasDataBytes = m.store.CountDataBytes(), true
 	}
-	return m.store.CountDataBytes()
+	return m.dataBytes
 }
 
 // estimateConversionIndex never waits for a job either.
@@ -144,7 +143,8 @@ func (s *Shard) BeginApplyJob() *ApplyJob {
 	job := &s.machine.job
 	job.mutex.Lock()
 	defer job.mutex.Unlock()
-	s.machine.hasJob, s.machine.dataBytesBeforeJob = true, s.machine.store.CountDataBytes()
+	s.machine.estimateDataBytes() // the job's store must not be measured
+	s.machine.hasJob = true
 	s.machine.conversionIndexBeforeJob = s.machine.store.GetConversionIndex()
 	job.store, job.firstIndex = s.machine.store, s.GetAppliedIndex()+1
 	job.entries = s.replica.TakeCommittedRange(job.entries, s.GetAppliedIndex()+uint64(count))

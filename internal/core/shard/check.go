@@ -92,7 +92,7 @@ func (s *Shard) failSearch(admitted request, result lookup.Result) {
 	}
 }
 
-// queueRecheck follows the refusal of a proposal for its stale check. The same Flush routes the write again.
+// queueRecheck follows the refusal of a proposal for its stale check or its missing votes. The same Flush routes the write again.
 func (s *Shard) queueRecheck(refused request, payload []byte) {
 	s.env.Lookups.CountRecheck()
 	s.queuedWrites = append(s.queuedWrites, queuedWrite{refused, slices.Clone(payload)})

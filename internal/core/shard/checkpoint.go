@@ -92,6 +92,7 @@ func (s *Shard) FinishStateLoad(store *kv.Store) {
 		return
 	}
 	s.machine.store, s.checkpoint.dataBytes = store, store.CountDataBytes()
+	s.machine.hasDataBytes = false
 	s.files.NoteStateReplaced()
 	s.replica.FinishStateLoad()
 }
@@ -106,6 +107,7 @@ func (s *Shard) adoptCheckpoint(checkpoint Checkpoint, index uint64, dataBytes i
 // replaceStore leaves the checkpoint's index to the caller, unless it is zero.
 func (s *Shard) replaceStore(checkpoint Checkpoint) {
 	s.machine.hasJob = false // a pending job keeps the old store
+	s.machine.hasDataBytes = false
 	s.files.NoteStateReplaced()
 	if s.machine.store = checkpoint.Store; s.machine.store == nil {
 		s.machine.store = kv.NewStore()

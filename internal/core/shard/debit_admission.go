@@ -61,6 +61,10 @@ func (d *destinationState) noteResult(result *CreditResult, now time.Duration) {
 
 // proposeChange proposes write, whose encoding is body, unless it must not debit. It returns false if write must wait.
 func (s *Shard) proposeChange(admitted request, write *command.Command, body []byte) bool {
+	if s.needsDecision(write, admitted.keyHash) {
+		s.routeToDecision(admitted, write, body)
+		return true
+	}
 	to := write.Transfer.Destination
 	if write.Kind == command.Capture {
 		to = s.machine.getPayments().FindCapturableDestination(write)
@@ -99,7 +103,7 @@ func (s *Shard) checkDestination(to []byte) command.Result {
 
 // isLinkOverloaded is also true for a link that would be stalled, but whose credits wait behind those of other shards.
 func (s *Shard) isLinkOverloaded(id quorum.ShardID) bool {
-	link := s.deliveries.links[id]
+	link := s.deliveries.links.FindEnd(id)
 	return s.deliveries.hasOpenDelivery(id) && !s.isLinkStalled(id) &&
 		(link.isCongested && int(link.openCount) >= link.throughput.GetWeight(admission.BurstDelay) || s.isSilentSince(link.progressAt))
 }

@@ -11,12 +11,16 @@ package shard
 //     the Settle is. It learns a refusal only once the Refund is applied.
 
 import (
+	"math/bits"
 	"slices"
+	"sync"
 	"time"
 
+	"bunting.example/wqkv/internal/base/hashindex"
 	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/linktable"
 	"bunting.example/wqkv/internal/core/payment"
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -60,11 +64,21 @@ type delivery struct {
 	// isCongested passes the credit's mark on to the callers, since they alone can slow the transfers to a busy shard.
 	isCongested bool
 	waiters     []waiter
+	// firstWaiter is the array of waiters until there are several.
+	firstWaiter [1]waiter
 }
+
+// deliveryPool has zero values, which the next transfers find in the cache.
+var deliveryPool = sync.Pool{New: func() any { return new(delivery) }}
 
 type deliveryID struct {
 	destination quorum.ShardID
 	sequence    uint64
+}
+
+func (i deliveryID) computeHash() uint64 {
+	high, low := bits.Mul64(i.sequence<<16^i.sequence>>48^uint64(i.destination), 0x9e3779b97f4a7c15)
+	return high ^ low
 }
 
 // outboundLink is the leader's state for one destination shard.
@@ -83,9 +97,9 @@ type outboundLink struct {
 type deliveries struct {
 	// list has the deliveries of all links, in the order of their start.
 	list []*delivery
-	byID map[deliveryID]*delivery
+	byID hashindex.Index[delivery]
 	// links has the destination of every delivery in list.
-	links map[quorum.ShardID]*outboundLink
+	links linktable.Table[outboundLink]
 	// stalledCount counts the deliveries on stalled links, as of the last tick.
 	stalledCount int
 	// snapshotNumber is the highest in the answers so far.
@@ -94,21 +108,26 @@ type deliveries struct {
 	stampMs int64
 }
 
+// findDelivery returns nil for an unknown id.
+func (d *deliveries) findDelivery(id deliveryID) *delivery {
+	return d.byID.Find(id.computeHash(), func(candidate *delivery) bool { return candidate.deliveryID == id })
+}
+
 // findOrStartDelivery returns the delivery of an unsettled transfer.
 func (s *Shard) findOrStartDelivery(unsettled *payment.Transfer) *delivery {
 	d, id := &s.deliveries, deliveryID{unsettled.Destination, unsettled.Sequence}
-	if found := d.byID[id]; found != nil {
+	found := d.findDelivery(id)
+	if found != nil {
 		return found
 	}
-	if d.byID == nil {
-		d.byID, d.links = map[deliveryID]*delivery{}, map[quorum.ShardID]*outboundLink{}
-	}
-	if d.links[id.destination] == nil {
-		d.links[id.destination] = &outboundLink{}
-	}
-	started := &delivery{Transfer: unsettled, deliveryID: id}
+	d.links.FindOrAddEnd(id.destination, outboundLink{})
+	started := deliveryPool.Get().(*delivery)
+	started.Transfer = unsettled
+	started.deliveryID = id
+	started.waiters = started.firstWaiter[:0]
 	d.list = append(d.list, started)
-	if d.byID[id] = started; unsettled.Suspension != command.SuspensionNone {
+	d.byID.Add(id.computeHash(), started)
+	if unsettled.Suspension != command.SuspensionNone {
 		started.state = deliverySuspended
 	} else {
 		s.queueDelivery(started)
@@ -118,7 +137,7 @@ func (s *Shard) findOrStartDelivery(unsettled *payment.Transfer) *delivery {
 
 // queueDelivery requires that the delivery is new or suspended.
 func (s *Shard) queueDelivery(queued *delivery) {
-	link := s.deliveries.links[queued.destination]
+	link := s.deliveries.links.FindEnd(queued.destination)
 	queued.state = deliveryQueued
 	if link.openCount++; link.openCount == 1 {
 		link.progressAt = s.env.Now
@@ -126,12 +145,13 @@ func (s *Shard) queueDelivery(queued *delivery) {
 }
 
 func (d *deliveries) hasOpenDelivery(destination quorum.ShardID) bool {
-	return d.links[destination] != nil && d.links[destination].openCount > 0
+	link := d.links.FindEnd(destination)
+	return link != nil && link.openCount > 0
 }
 
 func (s *Shard) isLinkStalled(destination quorum.ShardID) bool {
 	return s.deliveries.hasOpenDelivery(destination) &&
-		s.isSilentSince(max(s.deliveries.links[destination].progressAt, s.env.getDestination(destination).congestedAt))
+		s.isSilentSince(max(s.deliveries.links.FindEnd(destination).progressAt, s.env.getDestination(destination).congestedAt))
 }
 
 func (s *Shard) isSilentSince(since time.Duration) bool {
@@ -140,12 +160,12 @@ func (s *Shard) isSilentSince(since time.Duration) bool {
 
 // isLinkThrottled reports whether the link to destination may have only one credit in flight.
 func (s *Shard) isLinkThrottled(store *kv.Store, destination quorum.ShardID) bool {
-	return s.env.Now-s.deliveries.links[destination].progressAt > linkStallTimeout || store.GetPayments().IsLinkStalled(destination)
+	return s.env.Now-s.deliveries.links.FindEnd(destination).progressAt > linkStallTimeout || store.GetPayments().IsLinkStalled(destination)
 }
 
 // sendCredit sends a queued delivery, unless a limit defers it to a later tick.
 func (s *Shard) sendCredit(queued *delivery) {
-	link := s.deliveries.links[queued.Destination]
+	link := s.deliveries.links.FindEnd(queued.Destination)
 	store := s.machine.getStore()
 	floor, _ := store.GetPayments().GetOutbox(queued.Destination)
 	// Every link may have one credit in flight, so that dead destinations cannot starve the others.
@@ -182,11 +202,11 @@ func BuildCreditResult(destination quorum.ShardID, delivery command.Delivery, re
 // CompleteCredit takes the result of a credit. One from an earlier term is as good as any, since the destination's answer never changes.
 func (s *Shard) CompleteCredit(result CreditResult) {
 	s.env.getDestination(result.destination).noteResult(&result, s.env.Now)
-	sent := s.deliveries.byID[deliveryID{result.destination, result.Delivery.Sequence}]
+	sent := s.deliveries.findDelivery(deliveryID{result.destination, result.Delivery.Sequence})
 	if sent == nil || sent.state != deliveryInFlight || !sent.IsDeliveredBy(result.Delivery) {
 		return
 	}
-	link, wasStalled := s.deliveries.links[sent.destination], s.isLinkStalled(sent.destination) || s.machine.getPayments().IsLinkStalled(sent.destination)
+	link, wasStalled := s.deliveries.links.FindEnd(sent.destination), s.isLinkStalled(sent.destination) || s.machine.getPayments().IsLinkStalled(sent.destination)
 	switch link.inFlightCount--; {
 	case result.status == command.StatusOK || result.status == command.StatusRejected:
 		sent.state, sent.refusal = deliveryAnswered, result.reason
@@ -226,7 +246,8 @@ func (s *Shard) proposeRefund(refused *delivery) {
 // tickDeliveries forgets the settled transfers, adopts those without a delivery, resends, and proposes the settlements.
 func (s *Shard) tickDeliveries(store *kv.Store) {
 	d := &s.deliveries
-	if d.stalledCount = 0; len(d.list) == 0 && store.GetPayments().CountTransfers() == 0 {
+	d.stalledCount = 0
+	if len(d.list) == 0 && store.GetPayments().CountTransfers() == 0 {
 		return
 	}
 	d.list = slices.DeleteFunc(d.list, func(tracked *delivery) bool {
@@ -273,7 +294,9 @@ func (s *Shard) tickDeliveries(store *kv.Store) {
 		s.proposeSuspensions(store)
 	}
 	if len(d.list) == 0 {
-		d.list, d.byID, d.links = nil, nil, nil // a Go map never shrinks
+		d.list = nil
+		d.byID = hashindex.Index[delivery]{}
+		d.links = linktable.Table[outboundLink]{}
 	}
 }
 
@@ -291,9 +314,13 @@ func (s *Shard) proposeSettlements(credited []*delivery) {
 // forgetDelivery drops a settled delivery. It is queued, or has waiters, only if a reset or an entry of an earlier leader ended it.
 func (s *Shard) forgetDelivery(settled *delivery) {
 	s.failWaiters(settled, "another leader or a reset of its link has ended the delivery of the transfer")
-	if delete(s.deliveries.byID, settled.deliveryID); settled.state == deliveryQueued {
-		s.deliveries.links[settled.destination].openCount--
+	s.deliveries.byID.Remove(settled.computeHash(), settled)
+	if settled.state == deliveryQueued {
+		s.deliveries.links.FindEnd(settled.destination).openCount--
 	}
+	settled.Return()
+	*settled = delivery{}
+	deliveryPool.Put(settled)
 }
 
 func (s *Shard) abandonDeliveries() {

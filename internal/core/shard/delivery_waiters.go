@@ -47,7 +47,7 @@ func (s *Shard) reportRefund(payload []byte) {
 	var refund command.Command
 	if refund.Decode(payload) == nil {
 		delivery := refund.GetRefund().Delivery
-		refunded := s.deliveries.byID[deliveryID{delivery.Peer, delivery.Sequence}]
+		refunded := s.deliveries.findDelivery(deliveryID{delivery.Peer, delivery.Sequence})
 		if refunded != nil {
 			s.answerWaiters(refunded, func(payment.Relation, *command.Result) {})
 		}

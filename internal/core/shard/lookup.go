@@ -44,6 +44,7 @@ func (s *Shard) answerLookup(read passedRead, earlier command.Check) {
 	}
 	answer, pending := s.machine.getPayments().FindWriteState(&resolve, check)
 	switch {
+	case pending == nil && s.awaitLookupFinishes(read.request, &resolve, answer):
 	case pending == nil:
 		s.respondToRead(read.request, answer.BuildResult())
 	case s.IsLeader():
@@ -61,7 +62,7 @@ func (s *Shard) advanceTransitLookups() {
 	var ended []passedRead
 	s.transitLookups = slices.DeleteFunc(s.transitLookups, func(waiting transitLookup) bool {
 		id := deliveryID{waiting.transfer.Destination, waiting.transfer.Sequence}
-		tracked := s.deliveries.byID[id]
+		tracked := s.deliveries.findDelivery(id)
 		switch {
 		case !s.IsLeader() || s.machine.getPayments().FindTransfer(id.destination, id.sequence) != waiting.transfer:
 			ended = append(ended, waiting.passedRead)

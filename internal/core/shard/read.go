@@ -8,21 +8,22 @@ import (
 	"slices"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
 )
 
 // Batches within these limits are reused, so that reads do not allocate.
 const (
-	maxFreeReadBatches    = 8
-	maxFreeReadBatchBytes = 64 << 10
+	maxFreeReadBatches    = 2048
+	maxFreeReadBatchBytes = 8 << 10
 )
 
 type reads struct {
 	// readBatches wait for their barriers, in order.
-	readBatches, freeReadBatches []*readBatch
-	waitingReads                 []waitingRead
-	transitLookups               []transitLookup
+	readBatches    []*readBatch
+	waitingReads   []waitingRead
+	transitLookups []transitLookup
 }
 
 type readBatch struct {
@@ -74,18 +75,35 @@ func (s *Shard) submitRead(admitted request, body []byte) {
 }
 
 func (s *Shard) allocateReadBatch(barrier replica.BarrierID) *readBatch {
-	last := len(s.freeReadBatches) - 1
+	last := len(s.env.freeReadBatches) - 1
 	if last < 0 {
 		return &readBatch{barrier: barrier}
 	}
-	batch := s.freeReadBatches[last]
-	s.freeReadBatches = s.freeReadBatches[:last]
+	batch := s.env.freeReadBatches[last]
+	s.env.freeReadBatches = s.env.freeReadBatches[:last]
 	*batch = readBatch{barrier: barrier, reads: batch.reads[:0], bodies: batch.bodies[:0]}
 	return batch
 }
 
+func (s *Shard) findReadBatch(barrier replica.BarrierID) (index int) {
+	return slices.IndexFunc(s.readBatches, func(batch *readBatch) bool { return batch.barrier == barrier })
+}
+
+// PrefetchBarrier queues the keys of the reads that wait for barrier, and returns their number.
+func (s *Shard) PrefetchBarrier(barrier replica.BarrierID, prefetcher *kv.Prefetcher) (keyCount int) {
+	return s.prefetchReads(s.readBatches[s.findReadBatch(barrier)], prefetcher)
+}
+
+func (s *Shard) prefetchReads(batch *readBatch, prefetcher *kv.Prefetcher) (keyCount int) {
+	batch.isPrefetched = true
+	for index := range batch.reads {
+		prefetcher.AddKey(s.machine.getStore(), batch.reads[index].keyHash)
+	}
+	return len(batch.reads)
+}
+
 func (s *Shard) finishReadBatch(barrier replica.BarrierID, result replica.BarrierResult) {
-	index := slices.IndexFunc(s.readBatches, func(batch *readBatch) bool { return batch.barrier == barrier })
+	index := s.findReadBatch(barrier)
 	batch := s.readBatches[index]
 	s.readBatches = slices.Delete(s.readBatches, index, index+1)
 	bodies, message := batch.bodies, ""
@@ -107,8 +125,8 @@ func (s *Shard) finishReadBatch(barrier replica.BarrierID, result replica.Barrie
 		}
 		bodies = bodies[read.sizeBytes:]
 	}
-	if len(s.freeReadBatches) < maxFreeReadBatches && cap(batch.bodies) <= maxFreeReadBatchBytes {
-		s.freeReadBatches = append(s.freeReadBatches, batch)
+	if len(s.env.freeReadBatches) < maxFreeReadBatches && cap(batch.bodies) <= maxFreeReadBatchBytes {
+		s.env.freeReadBatches = append(s.env.freeReadBatches, batch)
 	}
 }
 

@@ -11,19 +11,27 @@ import (
 // Ticket identifies a client request. A shard only hands it back.
 type Ticket uint64
 
+// RequestWeight is what an unanswered request counts toward the node's limit. A Get counts 1, since it keeps only its key.
+const RequestWeight = 4
+
 // request is an admitted client request that has not been answered.
 type request struct {
 	ticket    Ticket
 	keyHash   uint64
-	sizeBytes int
+	sizeBytes int32
+	// weight is 1 for a Get, and RequestWeight otherwise.
+	weight int32
 	// receivedAt starts the timeouts. For a write that needed a search, it is the end of that.
 	receivedAt time.Duration
 }
 
 // Submit starts a validated, encoded command. Host.Respond is called exactly once for ticket.
 func (s *Shard) Submit(ticket Ticket, keyHash uint64, body []byte) {
-	s.addPending(1, len(body))
-	admitted := request{ticket: ticket, keyHash: keyHash, sizeBytes: len(body), receivedAt: s.env.Now}
+	admitted := request{ticket: ticket, keyHash: keyHash, sizeBytes: int32(len(body)), weight: RequestWeight, receivedAt: s.env.Now}
+	if command.PeekKind(body) == command.Get {
+		admitted.weight = 1
+	}
+	s.addPending(1, admitted)
 	switch {
 	case !s.IsAvailable():
 		s.redirect(admitted, 0)
@@ -36,22 +44,25 @@ func (s *Shard) Submit(ticket Ticket, keyHash uint64, body []byte) {
 	}
 }
 
-// CountPending returns the number and size of the shard's requests that are submitted and not answered.
-func (s *Shard) CountPending() (requestCount, sizeBytes int) {
-	return s.pendingRequests, s.pendingBytes
+// MeasurePending returns the weight and size of the shard's requests that are submitted and not answered.
+func (s *Shard) MeasurePending() (weight, sizeBytes int) {
+	return s.pendingWeight, s.pendingBytes
 }
 
-func (s *Shard) addPending(requestCount, sizeBytes int) {
-	s.pendingRequests += requestCount
+// addPending takes a requestCount of 1 or -1.
+func (s *Shard) addPending(requestCount int, counted request) {
+	weight, sizeBytes := requestCount*int(counted.weight), requestCount*int(counted.sizeBytes)
+	s.pendingWeight += weight
 	s.pendingBytes += sizeBytes
 	s.env.PendingRequests += requestCount
+	s.env.PendingWeight += weight
 	s.env.PendingBytes += sizeBytes
 }
 
 // respond answers with env.result.
 func (s *Shard) respond(answered request) {
-	if s.addPending(-1, -answered.sizeBytes); s.pendingRequests < 0 || s.pendingBytes < 0 {
-		invariant.Failf("shard %d: answering ticket %d leaves %d pending requests of %d bytes", s.GetShard(), answered.ticket, s.pendingRequests, s.pendingBytes)
+	if s.addPending(-1, answered); s.pendingWeight < 0 || s.pendingBytes < 0 {
+		invariant.Failf("shard %d: answering ticket %d leaves pending requests of weight %d and %d bytes", s.GetShard(), answered.ticket, s.pendingWeight, s.pendingBytes)
 	}
 	s.env.Host.Respond(answered.ticket, &s.env.result)
 }

@@ -35,9 +35,9 @@ func (s *Shard) refuseNewWrite(admitted request, body []byte) bool {
 func (s *Shard) needsRoom(body []byte) bool {
 	request := s.decodeWrite(body)
 	switch store := s.machine.getStore(); request.Kind {
-	case command.Put, command.Add, command.Import, command.Transfer:
+	case command.Put, command.Add, command.Import, command.Transfer, command.CreateAccount:
 		return !store.GetOutcomes().HasRecord(&request, command.PeekCheck(body))
-	case command.Credit:
+	case command.Credit, command.Prepare:
 		// Credits alone can fill a merchant's shard with history. A refused one is resent, and its source soon refuses new transfers.
 		return store.GetHistory().IsEnabled() && (s.isOversized || store.GetHistory().GetTailBytes() > s.env.MaxTailBytes)
 	case command.Restore:

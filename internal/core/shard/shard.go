@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/coordinator"
 	"bunting.example/wqkv/internal/core/filesync"
 	"bunting.example/wqkv/internal/core/historyfile"
 	"bunting.example/wqkv/internal/core/kv"
@@ -29,6 +30,7 @@ type Host interface {
 	GetName(node quorum.NodeID) string
 	// SendCredit is that of engine.Host. It also carries the read that probes a destination.
 	SendCredit(destination quorum.ShardID, credit *command.Command)
+	coordinator.Sender
 	// FindMajorityLoss reports whether half of a shard's intended members are known to be down, and since when the last of them is.
 	FindMajorityLoss(id quorum.ShardID) (since time.Duration, isLost bool)
 	// DescribeResourceLimit returns the message of a refusal for memory or disk space.
@@ -63,8 +65,11 @@ type Env struct {
 	Secret         secret.Secret
 	WriteSettings  WriteSettings
 	History        HistorySetting
-	// PendingRequests and PendingBytes measure the requests that are submitted and not answered.
-	PendingRequests, PendingBytes int
+	// DefaultAsset is that of the node's map.
+	DefaultAsset string
+	Payments     coordinator.Node
+	// PendingRequests, PendingWeight and PendingBytes measure the requests that are submitted and not answered.
+	PendingRequests, PendingWeight, PendingBytes int
 	// CreditsInFlight counts the calls of Host.SendCredit without a result. The driver decrements it.
 	CreditsInFlight int
 	// CreditResendBudget is the number of credits that shards may still send in this tick. Without it, the credits that a
@@ -82,6 +87,8 @@ type Env struct {
 	feed   feedState
 	// destinations is indexed by shard.
 	destinations []destinationState
+	// freeReadBatches are shared, so that the last is likely to be in the CPU's cache.
+	freeReadBatches []*readBatch
 	// result and credit live here because they would otherwise escape to the heap.
 	result command.Result
 	credit command.Command
@@ -93,20 +100,26 @@ type Env struct {
 
 // Shard is one node's copy of a shard.
 type Shard struct {
-	replica *replica.Replica
-	env     *Env
-
-	machine    stateMachine
-	unapplied  unappliedKeys
+	servingState
 	checkpoint checkpointState
 	deliveries deliveries
+	payments   paymentLeader
 	clock      shardClock
-	turnQueues []turnQueue
 	files      filesync.Shard
-	// pendingRequests and pendingBytes are this shard's part of the totals in Env.
-	pendingRequests, pendingBytes int
 	// cancellationsAtLimit counts those that this leader has proposed since it last had capacity for a write.
 	cancellationsAtLimit int
+}
+
+// servingState has the fields that most requests and messages read, so that they share few cache lines.
+type servingState struct {
+	replica *replica.Replica
+	env     *Env
+	// pendingWeight and pendingBytes are this shard's part of the totals in Env.
+	pendingWeight, pendingBytes int
+	reads
+	writes
+	turnQueues []turnQueue
+	unapplied  unappliedKeys
 	// isOversized is the result of the last SetOversizedMembers.
 	isOversized bool
 	// isSecretLogged means that this leader's log gives every key a secret.
@@ -114,11 +127,12 @@ type Shard struct {
 	versionEntry   versionEntry
 	// historySettingIndex is that of this leader's last SetHistory, or 0.
 	historySettingIndex uint64
-	reads
-	writes
+	machine             stateMachine
 }
 
-func newShard(env *Env) *Shard { return &Shard{env: env, machine: stateMachine{store: kv.NewStore()}} }
+func newShard(env *Env) *Shard {
+	return &Shard{servingState: servingState{env: env, machine: stateMachine{store: kv.NewStore()}}}
+}
 
 // New returns a shard without data; see replica.New.
 func New(env *Env, id quorum.ShardID) *Shard {
@@ -168,12 +182,16 @@ func (s *Shard) Flush() {
 	}
 	s.proposeVersion()
 	s.proposeHistorySetting()
+	s.proposeDefaultAsset()
 	if s.files.IsDue() {
 		s.observeFiles()
 		s.files.Advance()
 	}
 	s.routeQueuedWrites()
 	s.replica.Flush()
+	if !s.IsLeader() && len(s.waitingReads) > 0 {
+		s.applyEntries() // a barrier may just have passed
+	}
 	s.advanceTransitLookups()
 	s.advanceTurns()
 	if !s.IsLeader() {

@@ -8,6 +8,10 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
+// MaxReserveLatency bounds the round trip plus flush of a member whose fault is mild enough that a shard without a fast quorum
+// relies on it. A candidate also waits that long for such a member's pre-vote, which saves one or two slow rounds.
+const MaxReserveLatency = 100 * time.Millisecond
+
 // Health is a node's opinion of a peer or of itself.
 type Health struct {
 	Down bool

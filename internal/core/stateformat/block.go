@@ -17,6 +17,7 @@ import (
 	"hash/crc32"
 	"io"
 	"math"
+	"sync"
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/base/sliceutil"
@@ -24,12 +25,15 @@ import (
 
 const streamBufferBytes = 32 << 10
 
+// streamWriters saves most of the cost of writing a small shard.
+var streamWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, streamBufferBytes) }}
+
 // ErrCorrupt reports a view stream that is truncated or damaged.
 var ErrCorrupt = errors.New("corrupt shard state")
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-// BlockWriter relies on the sticky error of bufio.Writer, which flush reports.
+// BlockWriter relies on the sticky error of bufio.Writer, which Finish reports.
 type BlockWriter struct {
 	counter  countingWriter
 	output   *bufio.Writer
@@ -40,12 +44,19 @@ type BlockWriter struct {
 // NewBlockWriter starts a stream.
 func NewBlockWriter(output io.Writer) *BlockWriter {
 	writer := &BlockWriter{counter: countingWriter{output: output}}
-	writer.output = bufio.NewWriterSize(&writer.counter, streamBufferBytes)
+	writer.output = streamWriters.Get().(*bufio.Writer)
+	writer.output.Reset(&writer.counter)
 	return writer
 }
 
-// Flush writes the buffered blocks, and returns the first error of any write.
-func (w *BlockWriter) Flush() error { return w.output.Flush() }
+// Finish writes the buffered blocks, and returns the first error of any write. Only CountBytes may follow.
+func (w *BlockWriter) Finish() error {
+	err := w.output.Flush()
+	w.output.Reset(nil)
+	streamWriters.Put(w.output)
+	w.output = nil
+	return err
+}
 
 // CountBytes returns the number of bytes that have reached the output.
 func (w *BlockWriter) CountBytes() int64 { return w.counter.byteCount }

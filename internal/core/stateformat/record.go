@@ -35,11 +35,23 @@ const (
 	HistoryStartRecord RecordKind = 97
 )
 
+// These need protocol version 5.
+const (
+	// AccountRecord is a key with its length, and a command.Account.
+	AccountRecord RecordKind = 104
+	// PostingRecord and DecisionRecord have the state of a payment in progress.
+	PostingRecord  RecordKind = 105
+	DecisionRecord RecordKind = 106
+	// LegHoldRecord is a DatedHoldRecord's fields, followed by the hold's legs with their length.
+	LegHoldRecord RecordKind = 107
+)
+
 // Record is an encoded record, and what a backup must know of it.
 type Record struct {
 	Encoded []byte
 	KeyHash uint64
 	// Amount is the money that the record carries, which is in no key, and From is the key that it was debited from.
+	// An account and a pending posting have their key there too, without an amount.
 	Amount int64
 	From   []byte
 }

@@ -48,6 +48,7 @@ const (
 const (
 	MissingTombstonesSection SectionTag = 52
 	ImportRunSection         SectionTag = 53
+	TrackedRunSection        SectionTag = 54
 )
 
 // These sections have the archive of outcomes, from protocol version 5 on.
@@ -69,6 +70,13 @@ const (
 	HistoryCatalogSection SectionTag = 97
 	FrozenHistorySection  SectionTag = 98
 	HistoryTailSection    SectionTag = 99
+)
+
+// These sections have the payments with legs, from protocol version 5 on.
+const (
+	LedgerSection       SectionTag = 104
+	LedgerRecordSection SectionTag = 105
+	LegHoldSection      SectionTag = 107
 )
 
 // YieldSection takes one section, whose payload is valid until it returns. It returns false to end the iteration,

@@ -162,7 +162,8 @@ func (r *pageReader) visitRecord(stored historyfile.Record) bool {
 	}
 	if r.request.StartMs <= stored.TimeMs && stored.TimeMs < r.request.EndMs {
 		var record history.Record
-		if r.decodeErr = record.Decode(stored); r.decodeErr != nil {
+		r.decodeErr = record.Decode(stored)
+		if r.decodeErr != nil {
 			return false
 		}
 		change := record.BuildChange()

@@ -27,9 +27,10 @@ func getRequiredAccess(shard quorum.ShardID, request *command.Command, clusterMa
 		return AccessAdmin
 	}
 	switch request.Kind {
-	case command.Get, command.Scan, command.Lookup, command.ListChanges, command.ReadFeed, command.ListAppliedIndexes:
+	case command.Get, command.Scan, command.GetAccount, command.ListHolds, command.Lookup, command.ListChanges, command.ReadFeed, command.ListAppliedIndexes:
 		return AccessRead
 	case command.Put, command.Delete, command.Add, command.Import, command.BeginImport, command.Resolve, command.Transfer, command.Capture, command.Void,
+		command.CreateAccount, command.UpdateAccount,
 		command.Turn: // it changes nothing, but other writers of the key wait for it
 		return AccessWrite
 	case command.Snapshot:

@@ -111,13 +111,13 @@ func (n *Node) requestDialBack(ctx context.Context, id quorum.NodeID, address st
 	return result, json.Unmarshal(encoded, &result)
 }
 
-func (n *Node) serveDialBack(writer http.ResponseWriter, request *http.Request, callerName string) {
+func (n *Node) serveDialBack(writer http.ResponseWriter, request *http.Request, from *peerIdentity) {
 	ctx, cancel := context.WithTimeout(request.Context(), handshakeTimeout)
 	defer cancel()
 	defer context.AfterFunc(n.ctx, cancel)()
 	var result dialBackResult
 	result.CallerHost, _, _ = net.SplitHostPort(request.RemoteAddr)
-	caller := &placement.Node{ID: placement.DeriveNodeID(callerName), Name: callerName, Address: request.URL.Query().Get("address")}
+	caller := &placement.Node{ID: from.FromID, Name: from.From, Address: request.URL.Query().Get("address")}
 	if clusterMap := n.ClusterMap(); clusterMap != nil {
 		if member := clusterMap.FindNode(caller.ID); member != nil {
 			result.RegisteredAddress, result.MapVersion = member.Address, clusterMap.Version

@@ -17,17 +17,21 @@ type addressHint struct {
 	expiresAt          time.Time
 }
 
-// SetAddressHints makes the node dial members at addresses, by name, until the cluster map has new ones. The node must have a map.
+// SetAddressHints makes the node dial members at addresses, by name, until the cluster map has new ones.
 func (n *Node) SetAddressHints(addresses map[string]string) {
+	clusterMap := n.ClusterMap()
+	if clusterMap == nil { // the node is about to be opened under another ID
+		return
+	}
 	for name, address := range addresses {
-		if member := n.ClusterMap().FindNodeByName(name); member != nil {
+		if member := clusterMap.FindNodeByName(name); member != nil {
 			n.maps.addressHints.Store(member.ID, addressHint{member.Address, address, time.Now().Add(addressHintLifetime)})
 		}
 	}
 }
 
-// applyAddressHint returns member, which may be nil, or a copy with the address to dial.
-func (n *Node) applyAddressHint(member *placement.Node) *placement.Node {
+// ApplyAddressHint returns member, which may be nil, or a copy with the address to dial.
+func (n *Node) ApplyAddressHint(member *placement.Node) *placement.Node {
 	if member == nil {
 		return nil
 	}

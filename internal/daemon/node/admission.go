@@ -14,6 +14,7 @@ import (
 
 	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/network/identity"
 )
 
@@ -23,6 +24,7 @@ var ErrNotAdmitted = errors.New("it joins a cluster only through `wqkv node add`
 // CopyError is the error of Open for a copied directory. The log and the flush marker are unchanged.
 type CopyError struct {
 	ClusterID       identity.ClusterID
+	NodeID          quorum.NodeID
 	ProtocolVersion protocol.Version
 	// RegisteredAddress is the node's address in the copied map, or empty if the copy has no map.
 	RegisteredAddress string
@@ -37,6 +39,8 @@ type admissionState struct {
 	clusterID atomic.Uint64
 	// unlistingClusterID is the last cluster whose map did not come from an init of this process. No later map of it does.
 	unlistingClusterID atomic.Uint64
+	// reopenRequests has room for one map; see node_id.go.
+	reopenRequests chan *placement.Map
 }
 
 // Admit lets a node without a map join clusterID, in place of any cluster that has admitted it before.
@@ -65,7 +69,7 @@ func (n *Node) checkCopy() error {
 		return nil
 	}
 	binding := n.store.GetBinding()
-	refusal := &CopyError{ClusterID: identity.ClusterID(binding.ClusterID), ProtocolVersion: binding.ProtocolVersion}
+	refusal := &CopyError{ClusterID: identity.ClusterID(binding.ClusterID), NodeID: n.id, ProtocolVersion: binding.ProtocolVersion}
 	stored, err := n.readStoredMap()
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -38,8 +39,8 @@ type archiveHost struct {
 	// savingBytes is the size of the files that are being saved, which the free space does not show yet.
 	savingBytes atomic.Int64
 	// repairCount counts the damaged or removed files that a fetch has replaced.
-	repairCount           atomic.Uint64
-	errors, damageReports logLimiter
+	repairCount                         atomic.Uint64
+	errors, damageReports, failedCopies logLimiter
 }
 
 func fitArchiveOptions(options *engine.Options, memoryLimitBytes int64) {
@@ -106,7 +107,12 @@ func (d archiveDisk) SaveFile(shard quorum.ShardID, descriptor *archive.Descript
 		n.config.Faults.DelayFlush(n.ctx)
 		err = d.Archive.SaveFile(shard, descriptor, source)
 	}
-	n.logArchiveError("cannot save an archive file", archive.Key{Shard: shard, Name: descriptor.Name}, err)
+	key := archive.Key{Shard: shard, Name: descriptor.Name}
+	if sourceErr, ok := errors.AsType[*storage.SourceError](err); ok {
+		n.logFailedCopy(key, sourceErr)
+	} else {
+		n.logArchiveError("cannot save an archive file", key, err)
+	}
 	return err
 }
 
@@ -130,5 +136,14 @@ func (d delayedData) ReadAt(dst []byte, offset int64) (int, error) {
 func (n *Node) logArchiveError(message string, key archive.Key, err error) {
 	if err != nil && n.ctx.Err() == nil && n.archive.errors.allowEntry() {
 		n.logger.Warn(message, "shard", key.Shard, "file", key.Name.String(), "error", err)
+	}
+}
+
+// logFailedCopy is no warning: a peer deletes a file when a merge replaces it or its task ends, also during a transfer.
+// A peer whose copy is damaged is told so, verifies it, and logs that itself.
+func (n *Node) logFailedCopy(key archive.Key, err error) {
+	if n.ctx.Err() == nil && n.archive.failedCopies.allowEntry() {
+		n.logger.Info("a peer has not delivered an archive file; another is asked if it is still needed",
+			"shard", key.Shard, "file", key.Name.String(), "error", err)
 	}
 }

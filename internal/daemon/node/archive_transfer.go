@@ -61,7 +61,7 @@ func (n *Node) fetchArchiveFile(fetch *filesync.Fetch) error {
 	offset, sizeBytes := fetch.GetRange()
 	request := transport.Request{
 		Path:   fmt.Sprintf("%s?file=%s&offset=%d&size=%d", peerArchivePath, storage.FormatArchiveKey(fetch.GetKey()), offset, sizeBytes),
-		Header: n.buildPeerHeader(peer.Name),
+		Header: n.buildPeerHeader(peer),
 	}
 	err = n.getDialer(peer.ID).Download(ctx, peer.Address, request, func(body io.Reader) error {
 		// The watchdog runs only during a read, since the local disk is no fault of the peer.

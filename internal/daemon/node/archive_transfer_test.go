@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -110,6 +112,17 @@ func TestFetchTellsBadCopyFromFailedPeer(t *testing.T) {
 				t.Errorf("the fetch returned %v and saved %v, expected damage: %t", err, pair.receiver.archive.disk.ListKeys(), test.expectedDamage)
 			}
 		})
+	}
+}
+
+func TestFileThatItsSourceDeletesDuringTheFetchIsNoWarning(t *testing.T) {
+	var pair archivePair
+	pair = startArchivePair(t, func() error { return pair.source.archive.files.DeleteFile(pair.fetch.GetKey()) })
+	var log bytes.Buffer
+	pair.receiver.logger = slog.New(slog.NewTextHandler(&log, nil))
+	err := pair.receiver.fetchArchiveFile(pair.fetch)
+	if err == nil || !strings.Contains(log.String(), "was deleted meanwhile") || strings.Contains(log.String(), "level=WARN") {
+		t.Errorf("the fetch returned %v and logged %q, expected its cause and no warning", err, log.String())
 	}
 }
 

@@ -88,7 +88,7 @@ func (n *testNode) openNode() {
 	routes.Handle("/", opened.SessionHandler(func(request *http.Request) Access {
 		access, _ := strconv.Atoi(cmp.Or(request.Header.Get("Access"), strconv.Itoa(int(AccessAdmin))))
 		return Access(access)
-	}))
+	}, nil))
 	<-n.handler
 	n.handler <- routes
 }

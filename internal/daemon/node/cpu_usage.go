@@ -13,6 +13,7 @@ import (
 const (
 	processSampleInterval = 50 * time.Millisecond
 	machineSampleInterval = 200 * time.Millisecond // the kernel reports units of 10 ms
+	stealSampleInterval   = time.Second
 	// usageReportInterval is half the interval in which the planner measures load.
 	usageReportInterval = 250 * time.Millisecond
 )
@@ -51,13 +52,8 @@ func (u *machineUsage) sampleBusyShare(now time.Duration) float64 {
 		return u.busyShare
 	}
 	u.sampledAt = now
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return 0 // not Linux
-	}
-	stat, _ := proc.Stat() // zero on an error, which adds no sample
-	cpu := &stat.CPUTotal
-	busySeconds := cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+	cpu := readMachineCPU()
+	busySeconds := sumDemandSeconds(&cpu)
 	if totalSeconds := busySeconds + cpu.Idle + cpu.Iowait; totalSeconds > u.totalSeconds {
 		u.busyShare += ((busySeconds-u.busySeconds)/(totalSeconds-u.totalSeconds) - u.busyShare) / 4
 		u.busySeconds, u.totalSeconds = busySeconds, totalSeconds
@@ -65,10 +61,52 @@ func (u *machineUsage) sampleBusyShare(now time.Duration) float64 {
 	return u.busyShare
 }
 
+// readMachineCPU returns zero, which adds no sample, on an error or outside Linux.
+func readMachineCPU() procfs.CPUStat {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return procfs.CPUStat{}
+	}
+	stat, _ := proc.Stat()
+	return stat.CPUTotal
+}
+
+func sumDemandSeconds(cpu *procfs.CPUStat) float64 {
+	return cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+}
+
+// stealSample is the machine's CPU time at sampledAt.
+type stealSample struct {
+	sampledAt time.Duration
+	cpu       procfs.CPUStat
+}
+
+// computeStealShare returns the part of the demand since previous that the host withheld.
+func (s *stealSample) computeStealShare(previous *stealSample) float64 {
+	// The wake-ups of an idle machine count as steal time too, which this demand outweighs.
+	const idleCores = 0.1
+	demandSeconds := sumDemandSeconds(&s.cpu) - sumDemandSeconds(&previous.cpu)
+	stealSeconds := s.cpu.Steal - previous.cpu.Steal
+	if previous.cpu == (procfs.CPUStat{}) || stealSeconds <= 0 || stealSeconds > demandSeconds {
+		return 0 // a live migration can reset the counter
+	}
+	return stealSeconds / (demandSeconds + idleCores*(s.sampledAt-previous.sampledAt).Seconds())
+}
+
+func (l *eventLoop) reportSteal() {
+	previous := &l.usage.steal
+	if l.iterationTime-previous.sampledAt >= stealSampleInterval {
+		next := stealSample{l.iterationTime, readMachineCPU()}
+		l.engine.RecordSteal(next.computeStealShare(previous), stealSampleInterval)
+		*previous = next
+	}
+}
+
 // loopUsage measures the CPU use of the event loop's thread.
 type loopUsage struct {
 	sampledAt, threadTime time.Duration
 	busyShare             float64
+	steal                 stealSample
 }
 
 // reportUsage tells the engine how busy the scarcest processor is: the event loop's, the process's or a small machine's.
@@ -85,6 +123,7 @@ func (l *eventLoop) reportUsage() {
 	usage.sampledAt, usage.threadTime = l.iterationTime, threadTime
 	busyShare := max(usage.busyShare, l.processUsage.usedCores/float64(runtime.GOMAXPROCS(0)), l.machineUsage.busyShare)
 	l.engine.SetResources(uint8(100*min(busyShare, 1)), uint64(l.node.getFreeBytes()))
+	l.reportSteal()
 	space := l.node.freeSpace.Load()
 	if space != nil {
 		l.engine.SetFreeSpace(*space)

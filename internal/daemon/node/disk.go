@@ -15,8 +15,11 @@ import (
 )
 
 const (
-	batchPollDuration  = 5 * time.Millisecond
-	flushRetryInterval = 200 * time.Millisecond
+	batchPollDuration = 5 * time.Millisecond
+	// After 10 ms without a yield, the runtime takes the scheduler slot from a goroutine in a system call, and its monitor
+	// thread then wakes about 60 times. A yield costs one wake-up: see journal/small-machine-costs.md.
+	flusherYieldInterval = 6 * time.Millisecond
+	flushRetryInterval   = 200 * time.Millisecond
 	// fileCheckInterval bounds how long a node stays ready without a file that it is not writing to.
 	fileCheckInterval = time.Second
 )
@@ -46,12 +49,16 @@ func (l *eventLoop) WriteBatch(sequence uint64, batch []byte) {
 }
 
 func (n *Node) runFlusher() {
-	runtime.LockOSThread() // as in eventLoop.run
+	var yieldedAt time.Time
 	for {
 		select {
 		case batch := <-n.disk.batches:
 			if !n.saveWitnessedRollback() {
 				return
+			}
+			if time.Since(yieldedAt) > flusherYieldInterval {
+				runtime.Gosched()
+				yieldedAt = time.Now()
 			}
 			startTime := time.Now()
 			n.config.Faults.DelayFlush(n.ctx)
@@ -99,6 +106,7 @@ func (n *Node) watchFiles() {
 		n.attachMarker()
 		n.inbox.pushCall(func(e *engine.Engine) { n.reserve.largestShardBytes.Store(e.MeasureLargestShard()) })
 		n.releaseSpareSegments()
+		n.allocateMapReserve()
 		n.resizeDiskReserve()
 		if err := n.store.CheckFiles(); err != nil && !storage.IsRetryable(err) {
 			n.inbox.pushCall((*engine.Engine).RequestFlush)

@@ -16,6 +16,8 @@ const (
 	// The window is a day, since the load has that period. It has one sample per growthSampleInterval.
 	growthWindowDuration = day
 	growthSampleInterval = 10 * time.Minute
+	// lateExpiryFactor covers the seals, by which history expires up to a 64th late, and files that expire as a whole.
+	lateExpiryFactor = 1.05
 )
 
 // DiskForecast extrapolates the growth of the node's replicas.
@@ -25,9 +27,11 @@ type DiskForecast struct {
 	// GrowthBytesPerDay is the mean over Window. It is negative if the replicas have shrunk.
 	GrowthBytesPerDay float64
 	Window            time.Duration
+	// historyBytesPerDay is the part of the growth that ends after remainingHistoryBytes, when as much expires as is added.
+	historyBytesPerDay, remainingHistoryBytes float64
 }
 
-// ComputeDaysUntilFull returns infinity unless the replicas have grown or the disk is full.
+// ComputeDaysUntilFull returns infinity if the replicas have not grown, or will stop before the disk is full.
 func (f DiskForecast) ComputeDaysUntilFull() float64 {
 	switch {
 	case f.RoomBytes == 0:
@@ -35,13 +39,23 @@ func (f DiskForecast) ComputeDaysUntilFull() float64 {
 	case f.GrowthBytesPerDay <= 0:
 		return math.Inf(1)
 	}
-	return float64(f.RoomBytes) / f.GrowthBytesPerDay
+	days := float64(f.RoomBytes) / f.GrowthBytesPerDay
+	lastingBytesPerDay := f.GrowthBytesPerDay - f.historyBytesPerDay
+	switch {
+	case days*f.historyBytesPerDay <= f.remainingHistoryBytes:
+		return days
+	case lastingBytesPerDay <= 0:
+		return math.Inf(1)
+	}
+	return (float64(f.RoomBytes) - f.remainingHistoryBytes) / lastingBytesPerDay
 }
 
 // growthSample is the growth from the node's start until a monotonic time.
 type growthSample struct {
 	time       time.Duration
 	totalBytes int64
+	// totalBytes includes these.
+	addedHistoryBytes, expiredHistoryBytes int64
 }
 
 // growthWindow is empty when the node starts.
@@ -49,11 +63,17 @@ type growthWindow struct {
 	// oldest begins the window, and kept are the samples that will begin it later, oldest first.
 	oldest, latest growthSample
 	kept           []growthSample
+	// historyBytes is the size of the history files at latest.
+	historyBytes int64
 }
 
-func (w *growthWindow) addGrowth(now time.Duration, sizeBytes int64) {
+func (w *growthWindow) addGrowth(now time.Duration, usage engine.DiskUsage) {
 	isKept := now/growthSampleInterval > w.latest.time/growthSampleInterval
-	w.latest = growthSample{time: now, totalBytes: w.latest.totalBytes + sizeBytes}
+	w.latest.time = now
+	w.latest.totalBytes += usage.GrowthBytes
+	w.latest.addedHistoryBytes += usage.AddedHistoryBytes
+	w.latest.expiredHistoryBytes += usage.ExpiredHistoryBytes
+	w.historyBytes = usage.HistoryBytes
 	if isKept {
 		w.kept = append(w.kept, w.latest)
 	}
@@ -63,11 +83,19 @@ func (w *growthWindow) addGrowth(now time.Duration, sizeBytes int64) {
 	}
 }
 
-func (w *growthWindow) buildForecast(roomBytes int64) DiskForecast {
+func (w *growthWindow) buildForecast(roomBytes int64, historyRetention time.Duration) DiskForecast {
 	forecast := DiskForecast{RoomBytes: roomBytes, Window: w.latest.time - w.oldest.time}
-	if forecast.Window > 0 {
-		forecast.GrowthBytesPerDay = float64(w.latest.totalBytes-w.oldest.totalBytes) * float64(day) / float64(forecast.Window)
+	if forecast.Window == 0 {
+		return forecast
 	}
+	windowDays := float64(forecast.Window) / float64(day)
+	addedBytes := float64(w.latest.addedHistoryBytes - w.oldest.addedHistoryBytes)
+	expiredBytes := float64(w.latest.expiredHistoryBytes - w.oldest.expiredHistoryBytes)
+	forecast.GrowthBytesPerDay = float64(w.latest.totalBytes-w.oldest.totalBytes) / windowDays
+	forecast.historyBytesPerDay = max(addedBytes-expiredBytes, 0) / windowDays
+	// The final size follows from the additions alone. After a rise of the load, the net growth would give too little.
+	finalBytes := addedBytes * lateExpiryFactor * float64(historyRetention) / float64(forecast.Window)
+	forecast.remainingHistoryBytes = max(finalBytes-float64(w.historyBytes), 0)
 	return forecast
 }
 
@@ -75,11 +103,18 @@ func (w *growthWindow) buildForecast(roomBytes int64) DiskForecast {
 func (n *Node) sampleDiskUsage(e *engine.Engine) {
 	usage := e.SampleDiskUsage()
 	n.archive.listedBytes.Store(usage.ArchiveBytes)
-	n.growth.addGrowth(n.loop.iterationTime, usage.GrowthBytes)
+	n.growth.addGrowth(n.loop.iterationTime, usage)
 }
 
 // GetDiskForecast returns the present forecast.
 func (n *Node) GetDiskForecast(ctx context.Context) (DiskForecast, error) {
 	roomBytes := max(n.GetFreeDiskBytes()-n.GetDiskLimitBytes(), 0)
-	return queryLoop(ctx, n, func(*engine.Engine) (DiskForecast, error) { return n.growth.buildForecast(roomBytes), nil })
+	var historyRetention time.Duration
+	clusterMap := n.ClusterMap()
+	if clusterMap != nil {
+		historyRetention = clusterMap.HistoryRetention
+	}
+	return queryLoop(ctx, n, func(*engine.Engine) (DiskForecast, error) {
+		return n.growth.buildForecast(roomBytes, historyRetention), nil
+	})
 }

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"bunting.example/wqkv/internal/core/engine"
 )
 
 func TestForecastFollowsTheGrowthOfTheLastDay(t *testing.T) {
@@ -14,9 +16,9 @@ func TestForecastFollowsTheGrowthOfTheLastDay(t *testing.T) {
 	grow := func(duration time.Duration, bytesPerSecond int64) DiskForecast {
 		for end := now + duration; now < end; {
 			now += time.Second
-			window.addGrowth(now, bytesPerSecond)
+			window.addGrowth(now, engine.DiskUsage{GrowthBytes: bytesPerSecond})
 		}
-		return window.buildForecast(roomBytes)
+		return window.buildForecast(roomBytes, 0)
 	}
 	expectDays := func(forecast DiskForecast, meanBytesPerSecond float64) {
 		t.Helper()
@@ -34,6 +36,30 @@ func TestForecastFollowsTheGrowthOfTheLastDay(t *testing.T) {
 	}
 	if maxCount := int(growthWindowDuration / growthSampleInterval); len(window.kept) > maxCount {
 		t.Errorf("the window has %d samples, expected at most %d", len(window.kept), maxCount)
+	}
+}
+
+func TestForecastEndsTheGrowthOfHistoryAtItsRetention(t *testing.T) {
+	const gigabyte = 1_000_000_000
+	for name, test := range map[string]struct {
+		roomGB, storedGB, addedGB, expiredGB, otherGB int64
+		expectedDays                                  float64
+	}{
+		"full within the retention": {roomGB: 150, storedGB: 10, addedGB: 10, otherGB: 5, expectedDays: 10},
+		"full after the retention":  {roomGB: 805, storedGB: 10, addedGB: 10, otherGB: 5, expectedDays: 100},
+		"only history":              {roomGB: 805, storedGB: 10, addedGB: 10, expectedDays: math.Inf(1)},
+		"steady history":            {roomGB: 500, storedGB: 300, addedGB: 10, expiredGB: 10, otherGB: 5, expectedDays: 100},
+		"doubled load":              {roomGB: 200, storedGB: 310, addedGB: 20, expiredGB: 10, expectedDays: 20},
+	} {
+		var window growthWindow
+		window.addGrowth(day/2, engine.DiskUsage{
+			GrowthBytes: (test.addedGB - test.expiredGB + test.otherGB) * gigabyte / 2, HistoryBytes: test.storedGB * gigabyte,
+			AddedHistoryBytes: test.addedGB * gigabyte / 2, ExpiredHistoryBytes: test.expiredGB * gigabyte / 2,
+		})
+		days := window.buildForecast(test.roomGB*gigabyte, 30*day).ComputeDaysUntilFull()
+		if days < test.expectedDays-0.01 || days > test.expectedDays+0.01 {
+			t.Errorf("%s: the forecast is %.2f days, expected %.0f", name, days, test.expectedDays)
+		}
 	}
 }
 

@@ -32,6 +32,7 @@ func (n *Node) observeEngine() {
 		_ = n.runOnLoop(context.WithoutCancel(n.ctx), func(e *engine.Engine) {
 			summaries, droppedCount = e.GetEvents().TakeClosed(false)
 			n.sampleLoad()
+			n.loop.keySampler.StartPeriod(n.loop.iterationTime)
 			n.sampleDiskUsage(e)
 		})
 		n.logEvents(summaries, droppedCount)

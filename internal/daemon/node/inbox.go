@@ -3,14 +3,20 @@ package node
 import (
 	"sync"
 
+	"bunting.example/wqkv/internal/core/coordinator"
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/network/poll"
 	"bunting.example/wqkv/internal/network/transport"
 )
 
-// Above maxInboxFrameBytes, peer frames are dropped and later retransmitted.
-const maxInboxFrameBytes = 32 << 20
+const (
+	// Above maxInboxFrameBytes, peer frames are dropped and later retransmitted.
+	maxInboxFrameBytes = 32 << 20
+	// A leader sends the entries of members outside its quorum once per tick, which is about 100 iterations of a busy
+	// node. The inbox keeps a large buffer for inboxShrinkIterations, so that it does not grow one at every tick.
+	inboxShrinkIterations = 256
+)
 
 type peerFrame struct {
 	from quorum.NodeID
@@ -36,7 +42,8 @@ type inbox struct {
 	frameRecycler transport.Recycler
 	// requests has its own bound, so clients cannot starve peers or the disk.
 	requests requestBuffer
-	credits  creditResults
+	credits  resultBuffer[engine.CreditResult]
+	steps    resultBuffer[coordinator.StepResult]
 }
 
 func (b *inbox) signalAndUnlock() {
@@ -75,7 +82,7 @@ func (b *inbox) exchangeInputs(batch *inputs) bool {
 	empty := inputs{
 		calls:      batch.calls[:0],
 		frames:     batch.frames[:0],
-		frameBytes: b.frameRecycler.Recycle(batch.frameBytes),
+		frameBytes: b.frameRecycler.RecycleAfter(batch.frameBytes, inboxShrinkIterations),
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

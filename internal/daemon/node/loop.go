@@ -15,6 +15,8 @@ type replyTarget struct {
 	responder responder
 	id        uint64
 	kind      command.Kind
+	// isSampled means that keySampler waits for the result.
+	isSampled bool
 	// admittedAt is the time of the iteration that passed the request to the engine.
 	admittedAt time.Duration
 }
@@ -35,10 +37,12 @@ type eventLoop struct {
 	// roundTime is the start of the latest iteration that admitted a client request.
 	roundTime    time.Duration
 	measurements Measurements
+	keySampler   keySampler
 	usage        loopUsage
 	processUsage processUsage
 	machineUsage machineUsage
 	pacing       engine.Pacing
+	credits      *creditCarrier
 
 	// targets is indexed by ticket minus one, so that no ticket is zero.
 	targets     []replyTarget
@@ -63,10 +67,11 @@ func (l *eventLoop) run() {
 		l.iterationTime = now.Monotonic
 		l.applyInputs(&batch)
 		if isRoundDue {
-			l.node.inbox.requests.drainRequests(l.submitRequest)
+			l.node.inbox.requests.drainRequests(l.engine.PrefetchRequest, l.submitRequest)
 		}
 		deadline := l.engine.Flush()
 		l.sendResponses()
+		deadline = min(deadline, l.credits.runTimers())
 		l.updatePacing()
 		l.reportUsage()
 		isRoundDue = l.waitForInputs(deadline)
@@ -106,13 +111,19 @@ func (l *eventLoop) applyInputs(batch *inputs) {
 		}
 		data = data[frame.size:]
 	}
+	l.credits.drainResults()
 	l.node.traffic.peerReceived.addFrames(len(batch.frames), len(batch.frameBytes))
 }
 
 func (l *eventLoop) submitRequest(request *clientRequest, body []byte) {
 	l.roundTime = l.iterationTime
+	ticket := l.allocateTicket(request.replyTarget)
+	if !l.keySampler.Skip() {
+		l.targets[ticket-1].isSampled = true
+		l.keySampler.beginSample(ticket, request.shard, body)
+	}
 	l.engine.Submit(engine.Request{
-		Ticket: l.allocateTicket(request.replyTarget), Client: request.client, Shard: request.shard, KeyHash: request.keyHash, Body: body,
+		Ticket: ticket, Client: request.client, Shard: request.shard, KeyHash: request.keyHash, Body: body,
 	})
 }
 
@@ -141,6 +152,9 @@ func (l *eventLoop) Respond(ticket engine.Ticket, result *command.Result) {
 	target := l.targets[ticket-1]
 	l.targets[ticket-1] = replyTarget{}
 	l.freeTickets = append(l.freeTickets, ticket)
+	if target.isSampled {
+		l.keySampler.endSample(ticket, target.kind, result.Status)
+	}
 	if result.Refusal == command.RefusalQueueFull {
 		l.node.traffic.overloadRefusals.Add(1)
 	} else {

@@ -46,6 +46,8 @@ type Config struct {
 	RuntimeDirectory string
 	// AdmittedClusterID is the cluster that an empty directory may join from the start, or 0.
 	AdmittedClusterID identity.ClusterID
+	// FirstMap is the map of a request from GetReopenRequests, or nil. It only selects the node's ID.
+	FirstMap *placement.Map
 	// IsCopyAdmitted lets Open replay a copied directory. Otherwise it returns a *CopyError.
 	IsCopyAdmitted bool
 	// FS replaces the operating system's file system in tests.
@@ -130,7 +132,7 @@ func Open(config Config) (*Node, error) {
 	}
 	n := &Node{
 		config:      config,
-		id:          placement.DeriveNodeID(config.Name),
+		admission:   admissionState{reopenRequests: make(chan *placement.Map, 1)},
 		bootID:      bootID,
 		logger:      cmp.Or(config.Logger, slog.Default()),
 		store:       store,
@@ -145,6 +147,9 @@ func Open(config Config) (*Node, error) {
 }
 
 func (n *Node) start() error {
+	if err := n.resolveID(); err != nil {
+		return err
+	}
 	if err := n.checkCopy(); err != nil {
 		return err
 	}
@@ -191,7 +196,8 @@ func (n *Node) start() error {
 		Logger:        n.logger,
 	})
 	n.loop = &eventLoop{node: n, startTime: time.Now(), stopped: make(chan struct{})}
-	engineConfig := engine.Config{Self: n.id, BootID: n.bootID, Options: n.config.Engine}
+	n.loop.credits = newCreditCarrier(n.loop)
+	engineConfig := engine.Config{Self: n.id, BootID: n.bootID, Options: n.config.Engine, CreditCarrier: n.loop.credits}
 	_, _ = cryptorand.Read(engineConfig.Secret[:]) // it never fails
 	n.loop.engine = engine.New(engineConfig, n.loop, restored, n.loop.readClock())
 	n.inheritClocks()
@@ -236,7 +242,7 @@ func (n *Node) shutDown() error {
 	n.tasks.Wait()
 	n.inbox.poller.Close()
 	n.disk.flusherPoller.Close()
-	return errors.Join(n.releaseDiskReserve(), n.closeStore())
+	return errors.Join(n.releaseDiskReserve(), n.releaseMapReserve(), n.closeStore())
 }
 
 // beginTask makes Close wait for a call of n.tasks.Done. It returns false if Close has begun.

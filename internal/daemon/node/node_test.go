@@ -204,7 +204,7 @@ func TestMapSpreadsAndRemovedNodeIsRefused(t *testing.T) {
 		t.Fatalf("error is %v and map version %d, expected errForeignMap and %d", err, added.ClusterMap().Version, shrunk.Version)
 	}
 
-	valid := c.nodes[0].buildPeerHeader(added.name).Get(identityHeader)
+	valid := c.nodes[0].buildPeerHeader(grown.FindNodeByName(added.name)).Get(identityHeader)
 	for expected, identity := range map[string]string{
 		"was removed":        strings.Replace(valid, `"from":"n1"`, `"from":"n5"`, 1),
 		"not in the cluster": strings.Replace(valid, `"from":"n1"`, `"from":"n9"`, 1),

@@ -18,14 +18,28 @@ type RecentLoad struct {
 	Reads, Writes Histogram
 	// FailureCount counts refusals and unknown outcomes, but no rejected condition.
 	FailureCount uint64
+	// RefusedWriteCount counts those of them that are writes with StatusExhausted from a replica. Writes omits them.
+	RefusedWriteCount uint64
+}
+
+// isFailure reports a refusal or an unknown outcome.
+func isFailure(status command.Status) bool {
+	return status == command.StatusUnavailable || status == command.StatusUnknown || status == command.StatusExhausted
 }
 
 // measureTotalLoad returns the load since the node started. It runs on the event loop.
 func (n *Node) measureTotalLoad() RecentLoad {
 	measured := &n.loop.measurements
-	total := RecentLoad{n.loop.iterationTime, measured.ReadLatency, measured.WriteLatency, n.traffic.overloadRefusals.Load()}
-	for _, counts := range measured.RequestCounts {
-		total.FailureCount += counts[command.StatusUnavailable] + counts[command.StatusUnknown] + counts[command.StatusExhausted]
+	total := RecentLoad{n.loop.iterationTime, measured.ReadLatency, measured.WriteLatency, n.traffic.overloadRefusals.Load(), 0}
+	for kind, counts := range measured.RequestCounts {
+		for status, count := range counts {
+			if isFailure(command.Status(status)) {
+				total.FailureCount += count
+			}
+		}
+		if command.Kind(kind).IsWrite() {
+			total.RefusedWriteCount += counts[command.StatusExhausted]
+		}
 	}
 	return total
 }
@@ -41,6 +55,7 @@ func (n *Node) GetRecentLoad(ctx context.Context) (RecentLoad, error) {
 		if len(n.loadSamples) == loadSampleCount {
 			first := &n.loadSamples[0]
 			load.Duration, load.FailureCount = load.Duration-first.Duration, load.FailureCount-first.FailureCount
+			load.RefusedWriteCount -= first.RefusedWriteCount
 			load.Reads.subtract(&first.Reads)
 			load.Writes.subtract(&first.Writes)
 		}

@@ -8,6 +8,7 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/network/grant"
 	"bunting.example/wqkv/internal/network/identity"
 	"bunting.example/wqkv/internal/network/transport"
 	"bunting.example/wqkv/internal/router"
@@ -29,10 +30,10 @@ func (n *Node) dialSession(ctx context.Context, target *placement.Node) (*transp
 		}
 		client, server := transport.Pipe()
 		// The router sends only valid frames, so the session's error is always the close.
-		n.startTask(func() { _ = n.serveSession(server, AccessAdmin, nil) })
+		n.startTask(func() { _ = n.serveSession(server, AccessAdmin, grant.Permit{}, nil) })
 		return client, nil
 	}
-	return identity.NewTarget(n.ClusterMap(), n.applyAddressHint(target)).DialSession(ctx, n.getDialer(target.ID), http.Header{callerHeader: {n.config.Name}})
+	return identity.NewTarget(n.ClusterMap(), n.ApplyAddressHint(target)).DialSession(ctx, n.getDialer(target.ID), http.Header{callerHeader: {n.config.Name}})
 }
 
 // relayRequest passes a checked request to the embedded router, whose result covers all of its attempts.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"sync"
 
 	"bunting.example/wqkv/internal/core/engine"
@@ -49,18 +50,23 @@ func (b *requestBuffer) pushRequests(requests []clientRequest, bodies []byte) bo
 	return true
 }
 
-// drainRequests passes every request to submit, which borrows it.
-func (b *requestBuffer) drainRequests(submit func(request *clientRequest, body []byte)) {
+// drainRequests passes every request to submit, which borrows it, and its shard to prefetch a few requests earlier.
+func (b *requestBuffer) drainRequests(prefetch func(shard quorum.ShardID, isRead bool), submit func(request *clientRequest, body []byte)) {
 	clear(b.draining.requests)
 	empty := requestBatch{b.draining.requests[:0], b.recycler.Recycle(b.draining.bodies)}
 	b.mutex.Lock()
 	b.draining, b.filling = b.filling, empty
 	b.mutex.Unlock()
 	bodies := b.draining.bodies
-	for index := range b.draining.requests {
-		request := &b.draining.requests[index]
-		submit(request, bodies[:request.size:request.size])
-		bodies = bodies[request.size:]
+	for group := range slices.Chunk(b.draining.requests, engine.PrefetchGroupSize) {
+		for index := range group {
+			prefetch(group[index].shard, group[index].kind.IsRead())
+		}
+		for index := range group {
+			request := &group[index]
+			submit(request, bodies[:request.size:request.size])
+			bodies = bodies[request.size:]
+		}
 	}
 }
 

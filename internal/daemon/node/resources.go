@@ -69,6 +69,7 @@ func (n *Node) watchResources() {
 	samples := []metrics.Sample{{Name: liveHeapMetric}, {Name: "/gc/gogc:percent"}}
 	wasLimited := false
 	var collectedAt time.Time
+	var reportedMessage string
 	for running := true; running; running = timeutil.Sleep(n.ctx, resourceCheckInterval) {
 		// Only a collection lowers the live heap, and a node at its limit allocates too little to start one.
 		if wasLimited && time.Since(collectedAt) >= limitedCollectionInterval {
@@ -91,7 +92,10 @@ func (n *Node) watchResources() {
 					e.ReleaseSavepoints()
 				}
 			})
+		} else if message != reportedMessage { // the status and the refusals quote its figure
+			n.inbox.pushCall(func(e *engine.Engine) { e.SetResourceLimit(message) })
 		}
+		reportedMessage = message
 	}
 }
 

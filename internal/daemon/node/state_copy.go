@@ -98,7 +98,7 @@ func (n *Node) sendStateCopy(to quorum.NodeID, header []byte, view io.WriterTo) 
 	})
 	_, err = n.getDialer(to).Fetch(ctx, peer.Address, transport.Request{
 		Path:         peerStateCopyPath,
-		Header:       n.buildPeerHeader(peer.Name),
+		Header:       n.buildPeerHeader(peer),
 		Body:         io.MultiReader(bytes.NewReader(append(prefix, header...)), throttled),
 		NoteProgress: noteProgress,
 	}, 0)

@@ -19,7 +19,7 @@ import (
 // bindStore ties the log to one cluster, even beyond the loss of the stored map, and to
 // binaries that support version. Calls must not overlap.
 func (n *Node) bindStore(clusterID uint64, version protocol.Version) error {
-	if err := n.store.Bind(storage.Binding{ClusterID: clusterID, ProtocolVersion: version}); err != nil {
+	if err := n.store.Bind(storage.Binding{ClusterID: clusterID, ProtocolVersion: version, NodeID: uint64(n.id)}); err != nil {
 		return err
 	}
 	n.attachMarker()
@@ -65,7 +65,7 @@ func (n *Node) RequireVersionOn(ctx context.Context, target *placement.Node, ver
 		return n.requireVersion(version, mapVersion)
 	}
 	body := binary.AppendUvarint([]byte{byte(version)}, mapVersion)
-	request := transport.Request{Path: peerVersionPath, Header: n.buildPeerHeader(target.Name), Body: bytes.NewReader(body)}
+	request := transport.Request{Path: peerVersionPath, Header: n.buildPeerHeader(target), Body: bytes.NewReader(body)}
 	_, err := n.getDialer(target.ID).Fetch(ctx, target.Address, request, 0)
 	return err
 }

@@ -78,6 +78,15 @@ func isOldCommand(request *command.Command, senderVersion protocol.Version) bool
 		(request.Kind == command.Capture && request.Capture.Amount == 0 || request.Kind == command.Resolve && !request.HasResolvedWrite())
 }
 
+// KeepZeroMinimum makes the Transfer of a sender of protocol version 4 stop at 0 even if its first key is an account with an
+// overdraft. Such a sender encodes a min_balance of 0 like none, and promises that bound for both. body encodes request.
+func KeepZeroMinimum(request *command.Command, body []byte, senderVersion protocol.Version, clusterMap *placement.Map) {
+	if senderVersion < protocol.Version5 && request.Kind == command.Transfer && !request.HasMinBalance() && clusterMap.Supports(protocol.Version5) {
+		request.SetMinBalance(0)
+		command.SetEncodedZeroMinimum(body)
+	}
+}
+
 // ListUses returns the forms that the gate has accepted.
 func (g *Gate) ListUses() (uses []Use) {
 	for index, old := range forms {

@@ -45,7 +45,7 @@ func (s *server) checkAllCanClear(ctx context.Context, clusterMap *placement.Map
 	if err := checkReplicasExist(len(clusterMap.Shards), statuses, acceptsDamage); err != nil {
 		return err
 	} else if acceptsDamage {
-		return checkNoStaleCandidate(statuses)
+		return checkNoStaleCandidate(clusterMap, statuses)
 	}
 	return checkWitnessesAnswered(statuses)
 }

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/daemon/node"
 	"bunting.example/wqkv/internal/monitoring/clusterstatus"
 )
@@ -32,7 +33,7 @@ func (s *server) acceptLocalDamage(ctx context.Context, isChecked bool) error {
 		}
 		var statuses []*wqkvv1.NodeStatus
 		statuses, silence = s.fetchClearableStatuses(ctx, clusterMap, true)
-		if err := checkNoStaleCandidate(statuses); err != nil {
+		if err := checkNoStaleCandidate(clusterMap, statuses); err != nil {
 			return annotateError(err, "no node was cleared")
 		}
 	}
@@ -52,9 +53,13 @@ func (s *server) acceptLocalDamage(ctx context.Context, isChecked bool) error {
 type replicasByNode map[string]*wqkvv1.ShardStatus
 
 // checkNoStaleCandidate returns an error if a replica can be elected although another one has a newer log.
-func checkNoStaleCandidate(statuses []*wqkvv1.NodeStatus) error {
+func checkNoStaleCandidate(clusterMap *placement.Map, statuses []*wqkvv1.NodeStatus) error {
 	shards := map[uint32]replicasByNode{}
 	for _, status := range statuses {
+		// Such a node reports a removed voter under the name of its successor, whom it would not ask.
+		if status != nil && status.Info.MapVersion < clusterMap.Version && hasReusedName(clusterMap) {
+			return newError(connect.CodeUnavailable, "node %s has an older cluster map, in which a name may mean a removed node; repeat the command", status.Info.Name)
+		}
 		for _, replica := range status.GetShards() {
 			if shards[replica.Shard] == nil {
 				shards[replica.Shard] = replicasByNode{}
@@ -71,6 +76,10 @@ func checkNoStaleCandidate(statuses []*wqkvv1.NodeStatus) error {
 		}
 	}
 	return nil
+}
+
+func hasReusedName(clusterMap *placement.Map) bool {
+	return slices.ContainsFunc(clusterMap.Nodes, func(member placement.Node) bool { return hasSuccessor(clusterMap, &member) })
 }
 
 // findIgnoredNode returns the node with the newest log if that is ahead of candidate's, and none of candidate's voters is.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/core/placement"
 )
 
 func TestClearLostStateRefusesToElectFormerMember(t *testing.T) {
@@ -56,6 +58,32 @@ func TestEmptyReplicasStayMarkedWhileANodeIsSilent(t *testing.T) {
 		})
 	}
 	waitForStatus(t, nodes[4], "all shards serve", (*wqkvv1.ClusterStatus).GetAllShardsServing)
+}
+
+// The newer log is that of the second n2. The table of n1 has the first, so an election of n1 would not ask it.
+func TestSuccessorDoesNotHideStaleCandidateWithOldMap(t *testing.T) {
+	reused := &placement.Map{Version: 5, Nodes: []placement.Node{{ID: 1, Name: "n1"}, {ID: 2, Name: "n2", State: placement.Removed}, {ID: 3, Name: "n2"}}}
+	unique := &placement.Map{Version: 5, Nodes: []placement.Node{{ID: 1, Name: "n1"}, {ID: 2, Name: "n2"}}}
+	buildStatus := func(name string, mapVersion, lastIndex uint64, voter string) *wqkvv1.NodeStatus {
+		return &wqkvv1.NodeStatus{Info: &wqkvv1.NodeInfo{Name: name, MapVersion: mapVersion}, Shards: []*wqkvv1.ShardStatus{{
+			Shard: 1, LastTerm: 1, LastIndex: lastIndex, Recovering: true, Members: []*wqkvv1.Member{{Node: "n1", Votes: 1}, {Node: voter, Votes: 1}},
+		}}}
+	}
+	for name, test := range map[string]struct {
+		clusterMap *placement.Map
+		candidate  *wqkvv1.NodeStatus
+		expected   string
+	}{
+		"old map":                {reused, buildStatus("n1", 1, 5, "n2"), "older cluster map"},
+		"current map":            {reused, buildStatus("n1", 5, 5, "n2#removed-2"), "could be elected without node n2"},
+		"successor is the voter": {reused, buildStatus("n1", 5, 5, "n2"), "<nil>"},
+		"old map without reuse":  {unique, buildStatus("n1", 1, 5, "n2"), "<nil>"},
+	} {
+		err := checkNoStaleCandidate(test.clusterMap, []*wqkvv1.NodeStatus{test.candidate, buildStatus("n2", 5, 9, "n2"), nil})
+		if !strings.Contains(fmt.Sprint(err), test.expected) {
+			t.Errorf("%s: the error is %v, expected %q", name, err, test.expected)
+		}
+	}
 }
 
 func TestFindIgnoredNode(t *testing.T) {

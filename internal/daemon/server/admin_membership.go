@@ -78,6 +78,9 @@ func (s *server) AddNodes(ctx context.Context, request *connect.Request[wqkvv1.A
 // registerNodes commits a map that has nodes, admits them and returns that map. infos is indexed like nodes.
 func (s *server) registerNodes(ctx context.Context, nodes []placement.Node, infos []*wqkvv1.NodeInfo) (*placement.Map, error) {
 	clusterMap, err := s.changeMap(ctx, func(current *placement.Map) (*placement.Map, error) {
+		if err := checkNotRemoved(current, infos); err != nil {
+			return nil, err
+		}
 		var missing []placement.Node
 		for index, node := range nodes {
 			if !isRegistered(current, node, infos[index]) {
@@ -118,6 +121,9 @@ func (s *server) discoverJoiningNodes(ctx context.Context, addresses []string) (
 			return nil, nil, err
 		}
 	}
+	if err := checkNotRemoved(clusterMap, infos); err != nil {
+		return nil, nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
 	return nodes, infos, err
 }
 
@@ -139,7 +145,7 @@ func (s *server) checkReplicaLimit(ctx context.Context, current, next *placement
 	if err = next.CheckReplicaGrowth(current); err == nil {
 		return "", nil
 	}
-	if slices.ContainsFunc(s.collectStatus(ctx, current, 0).Summarize(false).Nodes, func(node *wqkvv1.NodeSummary) bool {
+	if slices.ContainsFunc(s.collectStatus(ctx, current, statusQuery{}).Summarize(false).Nodes, func(node *wqkvv1.NodeSummary) bool {
 		return node.Name == departingName && node.Health == clusterstatus.Down
 	}) {
 		return fmt.Sprintf("%v: add nodes soon", err), nil
@@ -169,7 +175,7 @@ func (s *server) DrainNode(ctx context.Context, request *connect.Request[wqkvv1.
 	}
 	remaining := 0
 	if hasState(clusterMap, name, placement.Draining) {
-		remaining = s.collectStatus(ctx, clusterMap, 0).CountDependentShards(name)
+		remaining = s.collectStatus(ctx, clusterMap, statusQuery{}).CountDependentShards(name)
 	}
 	return connect.NewResponse(&wqkvv1.MembershipResponse{MapVersion: clusterMap.Version, Done: remaining == 0, ShardsRemaining: uint32(remaining), Warning: warning}), nil
 }
@@ -201,6 +207,9 @@ func (s *server) ReplaceNode(ctx context.Context, request *connect.Request[wqkvv
 		return nil, err
 	}
 	clusterMap, err := s.changeMap(ctx, func(current *placement.Map) (*placement.Map, error) {
+		if err := checkNotRemoved(current, infos); err != nil {
+			return nil, err
+		}
 		if isRegistered(current, nodes[0], infos[0]) && !hasState(current, name, placement.Active) {
 			return current, nil
 		}
@@ -299,7 +308,7 @@ func (s *server) publishMap(ctx context.Context, clusterMap *placement.Map) erro
 	}
 	previous := s.node.ClusterMap()
 	targets := slices.DeleteFunc(slices.Clone(clusterMap.Nodes), func(node placement.Node) bool {
-		isNewlyRemoved := node.State == placement.Removed && !hasState(previous, node.Name, placement.Removed)
+		isNewlyRemoved := node.State == placement.Removed && !isRemovedID(previous, node.ID)
 		return !isNewlyRemoved && !slices.Contains(clusterMap.Shards[quorum.SystemShard].Members, node.ID)
 	})
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)

@@ -38,6 +38,7 @@ func (s *server) buildNodeInfo(clusterMap *placement.Map) *wqkvv1.NodeInfo {
 	info.LogDamaged = s.node.HasLogDamage()
 	if clusterMap != nil {
 		info.Initialized, info.ClusterId = true, clusterMap.ClusterID
+		info.NodeId = uint64(s.node.GetID())
 		info.MapVersion, info.ShardCount = clusterMap.Version, uint32(clusterMap.CountDataShards())
 	}
 	return info
@@ -45,7 +46,11 @@ func (s *server) buildNodeInfo(clusterMap *placement.Map) *wqkvv1.NodeInfo {
 
 func (s *server) GetNodeStatus(ctx context.Context, request *connect.Request[wqkvv1.GetNodeStatusRequest]) (*connect.Response[wqkvv1.NodeStatus], error) {
 	if !s.isLocal(request.Msg.Node) {
-		return forwardRequest(ctx, s, request.Msg.Node, wqkvv1connect.AdminClient.GetNodeStatus, request)
+		response, err := forwardRequest(ctx, s, request.Msg.Node, wqkvv1connect.AdminClient.GetNodeStatus, request)
+		if err == nil {
+			response.Msg.HotKeys = filterHotKeys(ctx, response.Msg.HotKeys) // that node saw this one's certificate
+		}
+		return response, err
 	}
 	// The map is read first, so the engine's status is at least as new as the reported map version.
 	clusterMap := s.node.ClusterMap()
@@ -108,6 +113,11 @@ func (s *server) GetNodeStatus(ctx context.Context, request *connect.Request[wqk
 	}
 	if err := s.addActivity(ctx, response, int(request.Msg.EventLimit)); err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	if request.Msg.IncludeHotKeys {
+		if err := s.addHotKeys(ctx, response); err != nil {
+			return nil, connect.NewError(connect.CodeUnavailable, err)
+		}
 	}
 	return connect.NewResponse(response), nil
 }

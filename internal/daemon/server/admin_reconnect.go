@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/placement"
@@ -23,7 +24,8 @@ func (s *server) reconnectMovedMembers(ctx context.Context, nodes []placement.No
 	})
 	hints := map[string]string{}
 	for index, node := range candidates {
-		if answers[index].GetName() != node.Name || answers[index].GetClusterId() != clusterMap.ClusterID {
+		answer := answers[index]
+		if answer.GetName() != node.Name || answer.GetClusterId() != clusterMap.ClusterID || getNodeID(answer) != clusterMap.FindNodeByName(node.Name).ID {
 			moved, hints[node.Name] = append(moved, node), node.Address
 		}
 	}
@@ -31,5 +33,14 @@ func (s *server) reconnectMovedMembers(ctx context.Context, nodes []placement.No
 		return nil
 	}
 	s.node.SetAddressHints(hints)
-	return joinErrors(s.callInstallMap(ctx, &wqkvv1.InstallMapRequest{EncodedMap: clusterMap.Encode(), AddressHints: hints}, moved, 0))
+	request := &wqkvv1.InstallMapRequest{EncodedMap: clusterMap.Encode(), AddressHints: hints}
+	if err := joinErrors(s.callInstallMap(ctx, request, moved, 0)); err != nil {
+		return err
+	}
+	// If the moved nodes have lost state, the map keeps their old addresses until `wqkv recover`, which any node may be asked to pass on.
+	others := slices.DeleteFunc(listCurrentNodes(clusterMap), func(node placement.Node) bool { return hints[node.Name] != "" })
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	_ = s.callInstallMap(ctx, request, others, 0) // they may be down
+	return nil
 }

@@ -84,7 +84,9 @@ func (s *server) trustAllDisks(ctx context.Context, fencedNodes []string, isRebo
 	})
 	response := &wqkvv1.TrustDisksResponse{}
 	var reports []clusterstatus.Report
+	var lostCount uint32
 	for index, target := range nodes {
+		lostCount += statuses[index].GetLostStateCount()
 		reports = append(reports, clusterstatus.Report{Status: statuses[index]})
 		if callErrors[index] == nil {
 			response.Nodes = append(response.Nodes, target.Name)
@@ -97,6 +99,12 @@ func (s *server) trustAllDisks(ctx context.Context, fencedNodes []string, isRebo
 	}
 	releasedCount, waitingCount := clusterstatus.Merge(clusterMap, reports).CountShardsByTrust(response.Nodes)
 	if releasedCount == 0 && waitingCount > 0 && len(response.Refusals) == 0 {
+		if lostCount > 0 {
+			return nil, newError(connect.CodeFailedPrecondition,
+				"%d of %d nodes answered, but %d of their replicas have lost state, and do not count; the rest are a write quorum of none of the %d shards that do not serve. "+
+					"Start the nodes that have intact disks; if the directories are complete copies, see `wqkv recover clear-lost-state --help`",
+				len(response.Nodes), len(nodes), lostCount, waitingCount)
+		}
 		return nil, newError(connect.CodeFailedPrecondition,
 			"%d of %d nodes answered, which are a write quorum of none of the %d shards that do not serve, and trust counts only in such a quorum; start more nodes, then repeat the command",
 			len(response.Nodes), len(nodes), waitingCount)

@@ -25,20 +25,26 @@ func (s *server) GetClusterStatus(ctx context.Context, request *connect.Request[
 }
 
 func (s *server) summarizeCluster(ctx context.Context, clusterMap *placement.Map, request *wqkvv1.GetClusterStatusRequest) *wqkvv1.ClusterStatus {
-	eventLimit := 0
+	query := statusQuery{hasHotKeys: request.IncludeHotKeys}
 	if request.IncludeEvents {
-		eventLimit = max(maxEventsPerKind/len(clusterMap.Nodes), minNodeEventsPerKind)
+		query.eventLimit = max(maxEventsPerKind/len(clusterMap.Nodes), minNodeEventsPerKind)
 	}
-	summary := s.collectStatus(ctx, clusterMap, eventLimit).Summarize(request.IncludeShards)
+	summary := s.collectStatus(ctx, clusterMap, query).Summarize(request.IncludeShards)
 	summary.Settings = convertSettings(clusterMap)
+	if request.IncludeHotKeys {
+		summary.HotKeys = filterHotKeys(ctx, summary.HotKeys)
+		summary.HotKeysAreFiltered = !mayReadPrefix(ctx, "")
+	}
 	return summary
 }
 
 // collectStatus asks for the followers' replicas only in the cells of shards without a serving leader, since they multiply the responses' size.
-func (s *server) collectStatus(ctx context.Context, clusterMap *placement.Map, eventLimit int) *clusterstatus.View {
+func (s *server) collectStatus(ctx context.Context, clusterMap *placement.Map, query statusQuery) *clusterstatus.View {
 	ctx, cancel := shortenDeadline(ctx, actionTimeout)
 	defer cancel()
-	reports := s.gatherReports(ctx, clusterMap, listCurrentNodes(clusterMap), statusQuery{leadersOnly: true, eventLimit: eventLimit})
+	leadersQuery := query
+	leadersQuery.leadersOnly = true
+	reports := s.gatherReports(ctx, clusterMap, listCurrentNodes(clusterMap), leadersQuery)
 	cells := clusterstatus.Merge(clusterMap, reports).FindCellsNotServing()
 	var nodes []placement.Node
 	indexes := map[string]int{}
@@ -48,7 +54,7 @@ func (s *server) collectStatus(ctx context.Context, clusterMap *placement.Map, e
 			nodes, indexes[report.Node.Name] = append(nodes, report.Node), index
 		}
 	}
-	for _, report := range s.gatherReports(ctx, clusterMap, nodes, statusQuery{eventLimit: eventLimit}) {
+	for _, report := range s.gatherReports(ctx, clusterMap, nodes, query) {
 		reports[indexes[report.Node.Name]] = report
 	}
 	return clusterstatus.Merge(clusterMap, reports)

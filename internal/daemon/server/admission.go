@@ -4,6 +4,7 @@ package server
 // An admission changes only the admitted node, so it needs no quorum.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -62,7 +63,27 @@ func (s *server) checkAdmitted(ctx context.Context, clusterMap *placement.Map, n
 
 // isRunningMember reports that info describes a process that acts as the node member.
 func isRunningMember(info *wqkvv1.NodeInfo, member identity.Identity) bool {
-	return !clusterstatus.AwaitsAdmission(info) && info.Name == member.NodeName && info.ClusterId == uint64(member.ClusterID)
+	return !clusterstatus.AwaitsAdmission(info) && info.Name == member.NodeName && info.ClusterId == uint64(member.ClusterID) && getNodeID(info) == member.NodeID
+}
+
+// getNodeID returns the ID of a node that is initialized.
+func getNodeID(info *wqkvv1.NodeInfo) quorum.NodeID {
+	return cmp.Or(quorum.NodeID(info.NodeId), placement.DeriveNodeID(info.Name))
+}
+
+// checkNotRemoved refuses the processes that have the data directory of a removed node, whose name may be another's by now.
+func checkNotRemoved(clusterMap *placement.Map, infos []*wqkvv1.NodeInfo) error {
+	for _, info := range infos {
+		if info.Initialized && isRemovedID(clusterMap, getNodeID(info)) {
+			return fmt.Errorf("node %q has the data directory of a removed node: stop it, empty the directory and start it again", info.Name)
+		}
+	}
+	return nil
+}
+
+func isRemovedID(clusterMap *placement.Map, id quorum.NodeID) bool {
+	found := clusterMap.FindNode(id)
+	return found != nil && found.State == placement.Removed
 }
 
 // admitMembers admits those of nodes that await it and are members of clusterMap, and returns their names.

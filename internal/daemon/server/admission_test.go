@@ -191,7 +191,14 @@ func TestAddNodesAdmitsMembersWithoutQuorum(t *testing.T) {
 	t.Parallel()
 	nodes := initCluster(t, startNodes(t, 5))
 	expected := putKeys(t, nodes[0], 8)
-	nodes[2].stop()
+	// n3 must be down with its votes: if it has none, every voter answers, and the shards correctly recover.
+	// A quorum takes the votes of a stopped node within seconds, so n3 stops last, and leaves no quorum.
+	waitForStatus(t, nodes[3], "n3 has a vote in every shard", func(status *wqkvv1.ClusterStatus) bool {
+		return status.Nodes[2].Votes == testShardCount+1
+	})
+	for _, node := range nodes[:3] {
+		node.stop()
+	}
 	nodes[0] = startNode(t, stopForEmptyDirectory(t, nodes[0]), nil)
 	nodes[1] = startNode(t, stopForCopy(t, nodes[1]), nil)
 	// An address need not be spelled as in the map.

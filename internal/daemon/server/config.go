@@ -48,6 +48,8 @@ type Config struct {
 	TLS security.Files
 	// DenyListFile names the revoked certificates; see security.ReadDenyList. It requires TLS.
 	DenyListFile string
+	// GrantsFile limits the certificates below the admin role to operations on key prefixes; see package grant. It requires TLS.
+	GrantsFile string
 	// MaxClientConnections limits the connections below the admin role. It applies only with TLS.
 	MaxClientConnections int
 	// Insecure allows listening beyond loopback without TLS. It is off because

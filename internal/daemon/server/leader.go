@@ -35,7 +35,7 @@ func (s *server) findLeader(ctx context.Context, shard quorum.ShardID) (*wqkvv1.
 	// A restoring shard refuses the router's read, so only the nodes' reports show its leader.
 	findReporter := sync.OnceValue(func() *placement.Node {
 		clusterMap := s.node.ClusterMap()
-		return clusterMap.FindNodeByName(s.collectStatus(ctx, clusterMap, 0).Summarize(true).Shards[shard].ReportedBy)
+		return clusterMap.FindNodeByName(s.collectStatus(ctx, clusterMap, statusQuery{}).Summarize(true).Shards[shard].ReportedBy)
 	})
 	for {
 		go func() {

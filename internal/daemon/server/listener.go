@@ -1,7 +1,12 @@
 package server
 
 import (
+	"errors"
 	"net"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"bunting.example/wqkv/internal/frontend/port"
 	"bunting.example/wqkv/internal/network/poll"
@@ -30,9 +35,27 @@ func (s *server) openListener(maxPendingCount int) (listener net.Listener, err e
 			return nil, err
 		}
 	}
+	s.socket = listener
 	listener = s.faults.WrapListener(poll.WrapListener(listener))
 	if s.config.TLS.IsSet() {
 		listener = s.connections.WrapListener(listener, maxPendingCount)
 	}
 	return listener, nil
+}
+
+// duplicateListener returns a listener that keeps the socket of original open, and so its queue of connections.
+// TCPListener.File would put that socket, on which an Accept is waiting, into blocking mode.
+func duplicateListener(original syscall.Conn) (net.Listener, error) {
+	raw, err := original.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	var descriptor int
+	controlErr := raw.Control(func(fd uintptr) { descriptor, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	if err := errors.Join(controlErr, err); err != nil {
+		return nil, err
+	}
+	file := os.NewFile(uintptr(descriptor), "listener")
+	defer file.Close()
+	return net.FileListener(file)
 }

@@ -11,6 +11,7 @@ import (
 	"bunting.example/wqkv/internal/daemon/node"
 	"bunting.example/wqkv/internal/frontend/dataapi"
 	"bunting.example/wqkv/internal/frontend/port"
+	"bunting.example/wqkv/internal/network/grant"
 	"bunting.example/wqkv/internal/network/security"
 )
 
@@ -20,6 +21,36 @@ func (s *server) identifyCaller(request *http.Request) (string, security.Role) {
 		return "", security.RoleNode
 	}
 	return security.Identify(request.TLS)
+}
+
+type permitContextKey struct{}
+
+// attachCaller lets next call mayReadPrefix.
+func (s *server) attachCaller(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		name, role := s.identifyCaller(request)
+		if role >= security.RoleRead {
+			request = request.WithContext(context.WithValue(request.Context(), permitContextKey{}, s.grants.GetPermit(name, role)))
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// mayReadPrefix reports whether the caller in ctx may read the keys that start with prefix. Without attachCaller it is false.
+func mayReadPrefix(ctx context.Context, prefix string) bool {
+	permit, hasReadRole := ctx.Value(permitContextKey{}).(grant.Permit)
+	return hasReadRole && permit.Allows(grant.Read, prefix)
+}
+
+// requireExportGrant ignores the request's prefix, because a shard's rows come with the transfers in transit of all its keys.
+func (s *server) requireExportGrant(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if err := s.grants.GetPermit(s.identifyCaller(request)).CheckKeys(grant.Export, ""); err != nil {
+			port.WriteError(writer, request, connect.NewError(connect.CodePermissionDenied, err))
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
 }
 
 func (s *server) getSessionAccess(request *http.Request) node.Access {

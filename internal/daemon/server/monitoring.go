@@ -16,7 +16,7 @@ import (
 // readMetricsState contacts no other node, so a scrape costs the same at any cluster size.
 func (s *server) readMetricsState(ctx context.Context) (state *metrics.NodeState, err error) {
 	state = &metrics.NodeState{
-		Self: placement.DeriveNodeID(s.config.Name), ClusterName: s.config.ClusterName, Zone: s.config.Zone,
+		Self: s.node.GetID(), ClusterName: s.config.ClusterName, Zone: s.config.Zone,
 		GetNodeName: s.getNodeName, Traffic: s.node.GetTraffic(),
 		IsReady: s.health.CheckReadiness(ctx) == nil, Buffers: s.port.GetBufferStats(), DroppedLogLineCount: s.config.LogQueue.GetDroppedCount(),
 		BinaryVersion: s.config.BinaryVersion, MaxProtocolVersion: s.getMaxVersion(),
@@ -37,9 +37,11 @@ func (s *server) readMetricsState(ctx context.Context) (state *metrics.NodeState
 		state.MapVersion, state.ShardCount = clusterMap.Version, len(clusterMap.Shards)
 		state.ProtocolVersion = clusterMap.ProtocolVersion
 		state.BelowMarginCount = s.countLedShardsBelowMargin(&state.Status, clusterMap.Settings)
+		state.CriticalZoneCounts = s.countLedShardsByCriticalZone(&state.Status, clusterMap)
 	}
 	if s.credential != nil {
 		state.CertificateNotAfter = s.credential.GetExpiry()
+		state.Grants = s.grants.GetStats()
 		state.Connections = new(s.connections.GetStats())
 	}
 	return state, nil
@@ -60,12 +62,35 @@ func (s *server) countLedShardsBelowMargin(status *engine.Status, settings place
 	return count
 }
 
+// countLedShardsByCriticalZone also uses this node's own verdicts.
+func (s *server) countLedShardsByCriticalZone(status *engine.Status, clusterMap *placement.Map) map[string]int {
+	counts := map[string]int{}
+	zones := map[string]string{}
+	isUp := map[string]bool{}
+	for _, peer := range status.Peers {
+		if member := clusterMap.FindNode(peer.Node); member != nil {
+			counts[member.Zone] = 0
+			zones[member.Name] = member.Zone
+			isUp[member.Name] = peer.Verdict.State != health.Down
+		}
+	}
+	for _, shard := range status.Shards {
+		if !shard.IsLeader || !shard.Serving {
+			continue
+		}
+		for _, zone := range clusterstatus.ListCriticalZones(s.convertShardStatus(shard), func(name string) (string, bool) { return zones[name], isUp[name] }) {
+			counts[zone]++
+		}
+	}
+	return counts
+}
+
 func (s *server) getStatusWithShards(ctx context.Context) (*wqkvv1.ClusterStatus, statuspage.ShardFinder, error) {
 	clusterMap := s.node.ClusterMap()
 	if clusterMap == nil {
 		return nil, nil, node.ErrNotInitialized
 	}
-	return s.summarizeCluster(ctx, clusterMap, &wqkvv1.GetClusterStatusRequest{IncludeShards: true, IncludeEvents: true}), s.findShardOfKey, nil
+	return s.summarizeCluster(ctx, clusterMap, &wqkvv1.GetClusterStatusRequest{IncludeShards: true, IncludeEvents: true, IncludeHotKeys: true}), s.findShardOfKey, nil
 }
 
 func (s *server) findShardOfKey(key string) (uint32, error) {

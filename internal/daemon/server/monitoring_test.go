@@ -107,3 +107,31 @@ func TestMonitoringBeforeInit(t *testing.T) {
 		t.Errorf("the status page returned %d, expected 503 and the init command:\n%s", statusCode, page)
 	}
 }
+
+func TestHotKeysNeedTheReadRole(t *testing.T) {
+	directory := t.TempDir()
+	_, adminTLS := issueCredential(t, directory, "admin", security.RoleAdmin)
+	nodes := startTLSCluster(t, directory, adminTLS)
+	for _, role := range []security.Role{security.RoleMonitor, security.RoleRead} {
+		_, callerTLS := issueCredential(t, directory, role.String(), role)
+		caller := connectNode(t, nodes[0].config, callerTLS)
+		waitUntil(t, "every view shows the shard, and the key exactly to the read role", func() bool {
+			mustCall(t, nodes[0].kv.Put, buildOverwrite("secret-key", "value"))
+			cluster := mustCall(t, caller.admin.GetClusterStatus, &wqkvv1.GetClusterStatusRequest{IncludeHotKeys: true})
+			_, page := caller.sendHTTP(t, "/", "", nil)
+			var byNode string
+			for _, node := range nodes {
+				byNode += mustCall(t, caller.admin.GetNodeStatus, &wqkvv1.GetNodeStatusRequest{Node: node.config.Name, IncludeHotKeys: true}).String()
+			}
+			isComplete := len(cluster.HotShards) > 0 && strings.Contains(page, `id="hot-shards"`) && strings.Contains(byNode, "hot_shards")
+			for _, view := range []string{cluster.String(), page, byNode} {
+				hasKey := strings.Contains(view, "secret-key")
+				if hasKey && role == security.RoleMonitor {
+					t.Fatalf("the role monitor sees a key in %s", view)
+				}
+				isComplete = isComplete && hasKey == (role == security.RoleRead)
+			}
+			return isComplete
+		})
+	}
+}

@@ -17,7 +17,8 @@ func (s *server) addActivity(ctx context.Context, status *wqkvv1.NodeStatus, eve
 	seconds := load.Duration.Seconds()
 	status.Load = &wqkvv1.Load{
 		WindowSeconds: seconds, FailuresPerSecond: float64(load.FailureCount) / seconds,
-		Reads: convertHistogram(&load.Reads, seconds), Writes: convertHistogram(&load.Writes, seconds),
+		RefusedWritesPerSecond: float64(load.RefusedWriteCount) / seconds,
+		Reads:                  convertHistogram(&load.Reads, seconds), Writes: convertHistogram(&load.Writes, seconds),
 	}
 	for _, use := range s.node.ListOldFormUses() {
 		status.OldForms = append(status.OldForms, &wqkvv1.OldFormUse{Form: use.Form, Count: use.Count, IdleSeconds: use.IdleTime.Seconds()})

@@ -26,6 +26,9 @@ func checkCallerFormat(view *kv.View, request *wqkvv1.ReadShardRequest, isComple
 	// The old command retries every other code.
 	const code = connect.CodePermissionDenied
 	if !isComplete {
+		if isOldCommand && view.HasLedgerState() {
+			return newError(code, "an export by this older wqkv would lack the accounts and the payments in progress, and so would its import; %s", remedy)
+		}
 		if isOldCommand && hasDebitedMoney(view, []byte(request.Prefix)) {
 			return newError(code, "an export by this older wqkv would lack the money that is held or in transit, and so would its import; %s", remedy)
 		}
@@ -55,6 +58,9 @@ func hasDebitedMoney(view *kv.View, prefix []byte) bool {
 
 // describeVersion4Omission returns what a backup of format version 4 cannot store of view, or "".
 func describeVersion4Omission(view *kv.View) string {
+	if view.HasLedgerState() {
+		return "the accounts and the payments with several legs"
+	}
 	for range view.Outcomes.GetCatalog().ListFiles(archive.AllHashes) {
 		return "the idempotency keys in the archive files"
 	}

@@ -8,6 +8,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/outcome"
 	"bunting.example/wqkv/internal/testsupport/kvtest"
 )
 
@@ -61,5 +62,29 @@ func TestOldCommandIsRefusedOnlyAShardThatItWouldCopyWrongly(t *testing.T) {
 		c.Shards[0].ArchiveTail(2000)
 		expectCause(isBackup, "", "archive files")
 		expectCause(isExport, "", "")
+	}
+}
+
+func TestOldCommandGetsNoMarkInRequestOutcomeOfHold(t *testing.T) {
+	c := kvtest.NewCluster(t, 1, map[string]int64{"payer": 100})
+	hold := kvtest.BuildTransfer("payer", "payee", 1, 1000)
+	hold.RequestID = command.BuildRequestID(1<<45, 0, 1)
+	c.ExpectOutcome(hold, "applied")
+	view := c.Shards[0].OpenView()
+	defer view.Release()
+	for formatVersion, isMarkExpected := range map[uint32]bool{0: false, 5: true} {
+		restored := kvtest.NewShard()
+		restored.Execute(command.RestoreArguments{Step: command.RestoreBegin, BackupID: 1}.BuildCommand())
+		writer := newPartWriter(1, view, func(part *wqkvv1.ShardPart) error {
+			restored.Execute(command.RestoreArguments{Step: command.RestoreRequestIDs, BackupID: 1, Records: part.RequestOutcomes}.BuildCommand())
+			return nil
+		})
+		requireNoError(t, writer.writeView(&wqkvv1.ReadShardRequest{FormatVersion: formatVersion, ReadsSecrets: true, RequestOutcomesFromMs: 1 << 45}, true))
+		digest := c.Shards[0].GetOutcomes().DigestRequest(&hold, command.HashKey(hold.Key))
+		expected, _, _ := c.Shards[0].GetOutcomes().FindFirstOutcome(&digest)
+		expected.IsHold = isMarkExpected
+		if actual, _, _ := restored.GetOutcomes().FindFirstOutcome(&digest); actual != expected || actual == (outcome.First{}) {
+			t.Errorf("format version %d has the outcome %+v, expected %+v", formatVersion, actual, expected)
+		}
 	}
 }

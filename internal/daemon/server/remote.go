@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -111,7 +112,7 @@ func forwardRequest[Request, Response any](ctx context.Context, s *server, name 
 	if value := request.Header().Get(replicasCheckedHeader); value != "" {
 		forwarded.Header().Set(replicasCheckedHeader, value)
 	}
-	response, err := method(s.buildClient(identity.NewTarget(clusterMap, target)), ctx, forwarded)
+	response, err := method(s.buildClient(identity.NewTarget(clusterMap, s.node.ApplyAddressHint(target))), ctx, forwarded)
 	if err != nil {
 		return nil, annotateError(err, "node "+name)
 	}
@@ -121,9 +122,9 @@ func forwardRequest[Request, Response any](ctx context.Context, s *server, name 
 // annotateError prefixes the message of err and keeps its code.
 func annotateError(err error, prefix string) *connect.Error {
 	if classified, isClassified := errors.AsType[*connect.Error](err); isClassified {
-		return newError(classified.Code(), "%s: %s", prefix, classified.Message())
+		return newError(classified.Code(), "%s: %w", prefix, cmp.Or(classified.Unwrap(), errors.New("")))
 	}
-	return newError(connect.CodeUnavailable, "%s: %v", prefix, err)
+	return newError(connect.CodeUnavailable, "%s: %w", prefix, err)
 }
 
 // callEach runs call for every target with bounded concurrency and a timeout per call.
@@ -186,9 +187,24 @@ func (s *server) getNodeName(id quorum.NodeID) string {
 	case id == 0:
 		return ""
 	case clusterMap != nil && clusterMap.FindNode(id) != nil:
-		return clusterMap.FindNode(id).Name
-	case id == placement.DeriveNodeID(s.config.Name):
+		return getUniqueName(clusterMap, id)
+	case id == s.node.GetID():
 		return s.config.Name
 	}
 	return fmt.Sprintf("%x", uint64(id))
+}
+
+// getUniqueName marks a removed node whose name was reused. An old vote table can still have that node, and metrics,
+// the status and the recovery commands tell nodes apart by name. No valid name contains "#".
+func getUniqueName(clusterMap *placement.Map, id quorum.NodeID) string {
+	member := clusterMap.FindNode(id)
+	if hasSuccessor(clusterMap, member) {
+		return fmt.Sprintf("%s#removed-%x", member.Name, uint64(id))
+	}
+	return member.Name
+}
+
+// hasSuccessor reports whether a later node has the name of member.
+func hasSuccessor(clusterMap *placement.Map, member *placement.Node) bool {
+	return member.State == placement.Removed && clusterMap.FindNodeByName(member.Name).ID != member.ID
 }

@@ -27,7 +27,7 @@ func (s *server) buildPortConfig() port.Config {
 	bufferBytes := cmp.Or(s.config.maxBufferBytes, port.ComputeBufferBytes(memoryLimitBytes))
 	service := dataapi.New(dataapi.Config{
 		Router: s.node.Router(), Timeout: s.config.RequestTimeout,
-		MaxResponseBytes: cmp.Or(s.config.maxResponseBytes, int64(min(bufferBytes, dataapi.DefaultMaxResponseBytes))), IsAllowed: s.isAllowed,
+		MaxResponseBytes: cmp.Or(s.config.maxResponseBytes, int64(min(bufferBytes, dataapi.DefaultMaxResponseBytes))), IsAllowed: s.isAllowed, Grants: s.grants,
 	})
 	config := s.buildBasePortConfig(s.buildHandler(service), s.health, bufferBytes)
 	config.SelectUnary = service.SelectUnary
@@ -72,9 +72,10 @@ func (s *server) buildHandler(service *dataapi.Service) http.Handler {
 	service.AddRoutes(route)
 
 	adminPath, admin := wqkvv1connect.NewAdminHandler(s, port.BuildHandlerOptions(maxAdminRequestBytes, port.JSONHooks{}))
-	admin = port.CheckBody(admin, maxAdminRequestBytes)
+	admin = s.attachCaller(port.CheckBody(admin, maxAdminRequestBytes))
 	route(security.RoleAdmin, admin, adminPath)
 	route(security.RoleNode, admin, wqkvv1connect.AdminInstallMapProcedure)
+	route(security.RoleWrite, admin, wqkvv1connect.AdminGetImportGrantsProcedure)
 	route(security.RoleMonitor, admin,
 		wqkvv1connect.AdminGetNodeInfoProcedure, wqkvv1connect.AdminGetNodeStatusProcedure,
 		wqkvv1connect.AdminGetClusterStatusProcedure, wqkvv1connect.AdminShowShardProcedure,
@@ -83,18 +84,18 @@ func (s *server) buildHandler(service *dataapi.Service) http.Handler {
 	snapshotsPath, snapshots := wqkvv1connect.NewSnapshotsHandler(s, port.BuildHandlerOptions(maxAdminRequestBytes, port.JSONHooks{}))
 	snapshots = port.CheckBody(snapshots, maxAdminRequestBytes)
 	route(security.RoleAdmin, snapshots, snapshotsPath)
-	route(security.RoleRead, snapshots, wqkvv1connect.SnapshotsReadShardRowsProcedure)
+	route(security.RoleRead, s.requireExportGrant(snapshots), wqkvv1connect.SnapshotsReadShardRowsProcedure)
 
 	cellPath, cell := wqkvv1connect.NewCellHandler(s, port.BuildHandlerOptions(maxAdminRequestBytes, port.JSONHooks{}))
-	route(security.RoleNode, port.CheckBody(cell, maxAdminRequestBytes), cellPath)
+	route(security.RoleNode, s.attachCaller(port.CheckBody(cell, maxAdminRequestBytes)), cellPath)
 
-	route(security.RoleRead, s.node.SessionHandler(s.getSessionAccess), transport.SessionPath, transport.MapPath)
+	route(security.RoleRead, s.node.SessionHandler(s.getSessionAccess, s.grants), transport.SessionPath, transport.MapPath)
 	route(security.RoleNode, s.node.PeerHandler(), node.PeerPathPrefix)
 
 	port.AddReflectionRoutes(route, append([]string{wqkvv1connect.AdminName}, dataapi.ServiceNames...)...)
 	s.health.AddRoutes(mux)
 	route(security.RoleMonitor, metrics.NewHandler(s.readMetricsState), "GET "+metricsPath)
-	route(security.RoleMonitor, statuspage.NewHandler(s.config.Name, s.getStatusWithShards), "GET /{$}")
+	route(security.RoleMonitor, s.attachCaller(statuspage.NewHandler(s.config.Name, s.getStatusWithShards)), "GET /{$}")
 
 	route(security.RoleAdmin, http.HandlerFunc(pprof.Index), "/debug/pprof/")
 	route(security.RoleAdmin, http.HandlerFunc(pprof.Profile), "/debug/pprof/profile")

@@ -23,6 +23,7 @@ import (
 	"bunting.example/wqkv/internal/daemon/storage"
 	"bunting.example/wqkv/internal/frontend/dataapi"
 	"bunting.example/wqkv/internal/frontend/port"
+	"bunting.example/wqkv/internal/network/grant"
 	"bunting.example/wqkv/internal/network/security"
 	"bunting.example/wqkv/internal/network/transport"
 )
@@ -38,10 +39,14 @@ type server struct {
 	// credential and connections are nil without TLS.
 	credential  *security.Credential
 	connections *security.ConnectionTable
-	port        *port.Server
-	health      *port.Health
+	// grants is nil without Config.GrantsFile.
+	grants *grant.File
+	port   *port.Server
+	health *port.Health
 	// address is config.ListenAddress, resolved.
 	address net.Addr
+	// socket is the listener in use, without the wrappers of openListener.
+	socket net.Listener
 	// initMutex serializes Init, since two calls may hear from different nodes.
 	initMutex sync.Mutex
 	// adminClient carries Admin calls to other nodes.
@@ -83,27 +88,42 @@ func Run(ctx context.Context, config Config) error {
 		if err := s.trackConnections(watchCtx); err != nil {
 			return err
 		}
+		if config.GrantsFile != "" {
+			if s.grants, err = grant.LoadFile(config.GrantsFile, config.Logger); err != nil {
+				return err
+			}
+			go s.grants.Watch(watchCtx)
+		}
 	}
 	s.adminClient = newAdminClient(s.dialer.TLS)
 	defer s.adminClient.CloseIdleConnections()
 
-	s.node, err = s.openNode(false)
+	s.node, err = s.openNode(false, nil)
 	if copyError, isCopy := errors.AsType[*node.CopyError](err); isCopy {
 		if isAdmitted, err := s.waitForAdmission(ctx, copyError); !isAdmitted {
 			return err
 		}
-		s.node, err = s.openNode(true)
+		s.node, err = s.openNode(true, nil)
 	}
 	if err != nil {
 		return err
 	}
 	s.catchUp = newCatchUpState(config.Name, s.node.ClusterMap() == nil)
-	err = errors.Join(s.serve(ctx), s.node.Close())
+	err = s.serve(ctx)
+	if request, isRequested := errors.AsType[*reopenRequest](err); isRequested {
+		defer request.listener.Close()
+		if err := s.reopenNode(request.firstMap); err != nil {
+			return err
+		}
+		s.config.Listener = request.listener
+		err = s.serve(ctx)
+	}
+	err = errors.Join(err, s.node.Close())
 	config.Logger.Info("stopped")
 	return err
 }
 
-func (s *server) openNode(isCopyAdmitted bool) (*node.Node, error) {
+func (s *server) openNode(isCopyAdmitted bool, firstMap *placement.Map) (*node.Node, error) {
 	config := &s.config
 	return node.Open(node.Config{
 		Name:              config.Name,
@@ -112,6 +132,7 @@ func (s *server) openNode(isCopyAdmitted bool) (*node.Node, error) {
 		RuntimeDirectory:  config.RuntimeDirectory,
 		AdmittedClusterID: config.RejoinClusterID,
 		IsCopyAdmitted:    isCopyAdmitted,
+		FirstMap:          firstMap,
 		Dialer:            s.dialer,
 		Faults:            s.faults,
 		Engine:            config.Engine,
@@ -143,6 +164,8 @@ func (c *Config) validate(address net.Addr) error {
 		return fmt.Errorf("--max-client-connections is %d, expected a positive number", c.MaxClientConnections)
 	case c.DenyListFile != "" && !c.TLS.IsSet():
 		return errors.New("--tls-deny-list requires --tls-ca, --tls-cert and --tls-key")
+	case c.GrantsFile != "" && !c.TLS.IsSet():
+		return errors.New("--tls-grants requires --tls-ca, --tls-cert and --tls-key")
 	case !port.IsLoopback(address) && !c.TLS.IsSet() && !c.Insecure:
 		return fmt.Errorf("refusing to listen on %s without TLS: configure certificates, listen on loopback, or pass --insecure", address)
 	}
@@ -169,6 +192,7 @@ func (s *server) serve(ctx context.Context) error {
 	}
 	tasks, taskContext := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return s.watchAddress(taskContext) })
+	tasks.Go(func() error { return s.waitForReopenRequest(taskContext) })
 	tasks.Go(func() error { s.watchProtocolVersion(taskContext); return nil })
 	tasks.Go(func() error {
 		if err := s.port.Serve(taskContext, listener); err != nil {
@@ -176,7 +200,10 @@ func (s *server) serve(ctx context.Context) error {
 		}
 		return nil
 	})
-	if err := tasks.Wait(); err != nil {
+	if err := tasks.Wait(); errors.As(err, new(*reopenRequest)) {
+		s.runShutdownStep("request drain", s.port.Shutdown) // the response of InstallMap is in flight
+		return err
+	} else if err != nil {
 		return err
 	}
 

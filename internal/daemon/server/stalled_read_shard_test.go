@@ -11,11 +11,13 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/planner"
 )
 
 func (n *testNode) readWholeShard(ctx context.Context, request *wqkvv1.ReadShardRequest) error {
 	request.ReadsSuspensions, request.ReadsSecrets = true, true
+	request.FormatVersion = uint32(protocol.Version5)
 	stream, err := wqkvv1connect.NewSnapshotsClient(n.httpClient, n.url).ReadShard(ctx, connect.NewRequest(request))
 	if err != nil {
 		return err

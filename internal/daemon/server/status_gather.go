@@ -28,10 +28,11 @@ const gatherInterval = 500 * time.Millisecond
 type statusQuery struct {
 	leadersOnly bool
 	eventLimit  int
+	hasHotKeys  bool
 }
 
 func (q statusQuery) buildRequest(name string) *wqkvv1.GetNodeStatusRequest {
-	return &wqkvv1.GetNodeStatusRequest{Node: name, LeadersOnly: q.leadersOnly, EventLimit: uint32(q.eventLimit)}
+	return &wqkvv1.GetNodeStatusRequest{Node: name, LeadersOnly: q.leadersOnly, EventLimit: uint32(q.eventLimit), IncludeHotKeys: q.hasHotKeys}
 }
 
 func (s *server) GatherStatus(ctx context.Context, request *connect.Request[wqkvv1.GatherStatusRequest], stream *connect.ServerStream[wqkvv1.NodeStatus]) error {

@@ -93,7 +93,7 @@ func (w *waitingCopy) buildHandler(health *port.Health, refusal error) http.Hand
 }
 
 func (w *waitingCopy) getMemberIdentity() identity.Identity {
-	return identity.Identity{ClusterID: w.directory.ClusterID, NodeName: w.server.config.Name}
+	return identity.Identity{ClusterID: w.directory.ClusterID, NodeName: w.server.config.Name, NodeID: w.directory.NodeID}
 }
 
 func (w *waitingCopy) buildNodeInfo() *wqkvv1.NodeInfo {
@@ -102,6 +102,7 @@ func (w *waitingCopy) buildNodeInfo() *wqkvv1.NodeInfo {
 	info.Initialized = true
 	info.IsUnadmittedCopy = true
 	info.ClusterId = uint64(w.directory.ClusterID)
+	info.NodeId = uint64(w.directory.NodeID)
 	return info
 }
 

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 
 	"bunting.example/wqkv/internal/core/archive"
@@ -23,7 +24,9 @@ import (
 const archiveDirectoryName = "archive"
 
 // FormatArchiveKey returns the name of a file in the archive's directory.
-func FormatArchiveKey(key archive.Key) string { return fmt.Sprintf("%d-%s", key.Shard, key.Name) }
+func FormatArchiveKey(key archive.Key) string {
+	return strconv.Itoa(int(key.Shard)) + "-" + key.Name.String()
+}
 
 // ParseArchiveKey accepts only the results of FormatArchiveKey.
 func ParseArchiveKey(fileName string) (key archive.Key, ok bool) {
@@ -113,8 +116,14 @@ func (a *Archive) ListKeys() []archive.Key {
 	})
 }
 
+// SourceError is a failure of SaveFile that says nothing about the local disk.
+type SourceError struct{ Cause error }
+
+func (e *SourceError) Error() string { return e.Cause.Error() }
+func (e *SourceError) Unwrap() error { return e.Cause }
+
 // SaveFile durably stores the file of descriptor, and replaces a damaged copy. If source has other content or ends
-// early, it returns an *archive.DamageError and changes nothing.
+// early, it returns an *archive.DamageError within a *SourceError, and changes nothing.
 func (a *Archive) SaveFile(shard quorum.ShardID, descriptor *archive.Descriptor, source io.Reader) error {
 	key := archive.Key{Shard: shard, Name: descriptor.Name}
 	if err := a.createDirectory(); err != nil {
@@ -141,12 +150,13 @@ func copyArchiveFile(file File, descriptor *archive.Descriptor, source io.Reader
 	digest := sha256.New()
 	for offset := int64(0); offset < descriptor.GetFileBytes(); offset += maxIOBytes {
 		chunk := buffer[:min(maxIOBytes, descriptor.GetFileBytes()-offset)]
-		_, err := io.ReadFull(source, chunk)
+		readBytes, err := io.ReadFull(source, chunk)
 		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			break
+			err = descriptor.NewDamageError("its source ends after %d of %d bytes, so that copy is truncated or was deleted meanwhile",
+				offset+int64(readBytes), descriptor.GetFileBytes())
 		}
 		if err != nil {
-			return err
+			return &SourceError{err}
 		}
 		digest.Write(chunk)
 		if _, err := file.WriteAt(chunk, offset); err != nil {
@@ -155,7 +165,7 @@ func copyArchiveFile(file File, descriptor *archive.Descriptor, source io.Reader
 	}
 	actual := archive.Name(digest.Sum(nil))
 	if actual != descriptor.Name {
-		return &archive.DamageError{Name: descriptor.Name, Cause: fmt.Errorf("its source has the SHA-256 %s", actual)}
+		return &SourceError{descriptor.NewDamageError("its source has the SHA-256 %s", actual)}
 	}
 	return nil
 }

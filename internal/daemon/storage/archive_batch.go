@@ -34,7 +34,7 @@ func (a *Archive) ReadBatch(lookups []archive.Lookup, visit func(index int, cont
 		if canBatch && len(batch) > 1 {
 			for index, lookup := range batch {
 				reads[index] = fileRead{
-					path:   a.directory.path + "/" + FormatArchiveKey(lookup.Key),
+					path:   a.directory.joinPath(FormatArchiveKey(lookup.Key)),
 					offset: lookup.GetOffset(),
 					buffer: buffer[index*archive.LookupBytes:][:archive.LookupBytes],
 				}

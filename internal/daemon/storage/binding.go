@@ -14,6 +14,8 @@ type Binding struct {
 	// ProtocolVersion is the highest version whose commands the log may contain, or 0 for version 1.
 	// It is the manifest's format version, so a binary that would skip such commands refuses to start.
 	ProtocolVersion protocol.Version
+	// NodeID tells the nodes apart that have had one name. It is 0 with ClusterID, and after a release of protocol version 4.
+	NodeID uint64
 }
 
 func (s *fileStore) GetBinding() Binding {
@@ -43,7 +45,7 @@ func (s *fileStore) Bind(binding Binding) error {
 	if bound := updated.binding.ClusterID; bound != 0 && bound != binding.ClusterID {
 		return fmt.Errorf("%w: %s has the log of cluster %016x, not of cluster %016x", ErrForeignDirectory, s.path, bound, binding.ClusterID)
 	}
-	updated.binding = Binding{binding.ClusterID, max(binding.ProtocolVersion, updated.binding.ProtocolVersion)}
+	updated.binding = Binding{binding.ClusterID, max(binding.ProtocolVersion, updated.binding.ProtocolVersion), binding.NodeID}
 	if updated.binding == s.manifest.current.binding {
 		return nil
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -37,7 +36,8 @@ func parseNames(names []string, prefix string) (numbers []uint64) {
 
 // directory contains the file operations that the log and the blobs share, and the failure that stops both.
 type directory struct {
-	fs             FS
+	fs FS
+	// path is clean.
 	path           string
 	blockBytes     int
 	temporaryCount atomic.Uint64
@@ -66,7 +66,7 @@ func (d *directory) getFailure() error {
 	return nil
 }
 
-func (d *directory) joinPath(name string) string { return filepath.Join(d.path, name) }
+func (d *directory) joinPath(name string) string { return d.path + "/" + name }
 
 func (d *directory) syncEntries() error {
 	if err := d.getFailure(); err != nil {

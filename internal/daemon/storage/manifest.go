@@ -19,7 +19,7 @@ import (
 const (
 	maxNameBytes = 255
 	// minSlotBytes fits the fixed fields and two names of maxNameBytes.
-	minSlotBytes = 648
+	minSlotBytes = 656
 )
 
 // logPosition is the start of a batch.
@@ -78,6 +78,7 @@ func (m *manifest) encodeSlot(slot []byte) {
 	body = codec.AppendBool(codec.AppendUint64(body, m.bootID), m.isFilled)
 	body = codec.AppendBool(codec.AppendBool(body, m.isFirstSegmentFaulty), m.hasSectorChecksums)
 	body = codec.AppendUint64(body, m.originChecksum)
+	body = codec.AppendUint64(body, m.binding.NodeID)
 	clear(slot[len(body):])
 	putChecksum(slot[fileHeaderBytes:])
 }
@@ -97,10 +98,11 @@ func decodeManifestSlot(slot []byte) (m manifest, err error) {
 	m.damaged, m.copied = reader.Bool(), reader.Bool()
 	m.clusterName, m.nodeName = string(reader.Bytes()), string(reader.Bytes())
 	// Version 1 has zeros here, and its binary ignores these bytes.
-	m.binding = Binding{reader.Uint64(), protocol.Version(reader.Byte())}
+	m.binding = Binding{ClusterID: reader.Uint64(), ProtocolVersion: protocol.Version(reader.Byte())}
 	m.bootID, m.isFilled, m.isFirstSegmentFaulty = reader.Uint64(), reader.Bool(), reader.Bool()
 	m.hasSectorChecksums = reader.Bool()
 	m.originChecksum = reader.Uint64()
+	m.binding.NodeID = reader.Uint64()
 	if reader.Err() != nil {
 		return m, ErrCorrupt
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -50,7 +51,7 @@ func openFileStore(options Options) (*fileStore, error) {
 	if options.SegmentBytes < 0 {
 		return nil, fmt.Errorf("SegmentBytes is %d, expected 0 or more", options.SegmentBytes)
 	}
-	d := &directory{fs: options.FS, path: options.Directory, requiredBlobs: nameSet{names: map[string]bool{}, unread: map[string]bool{}}}
+	d := &directory{fs: options.FS, path: filepath.Clean(options.Directory), requiredBlobs: nameSet{names: map[string]bool{}, unread: map[string]bool{}}}
 	if d.fs == nil {
 		d.fs = osFS{}
 	}

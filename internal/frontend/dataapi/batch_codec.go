@@ -4,6 +4,7 @@ package dataapi
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 
@@ -58,7 +59,7 @@ func unmarshalRequest(encoded []byte, request proto.Message) error {
 			keyCount++
 		}
 	}
-	if err := checkKeyCount(keyCount); err != nil {
+	if err := cmp.Or(checkKeyCount(keyCount), checkPaymentSize(encoded, request)); err != nil {
 		return err
 	}
 	return proto.Unmarshal(encoded, request)
@@ -66,7 +67,7 @@ func unmarshalRequest(encoded []byte, request proto.Message) error {
 
 func checkJSONKeyCount(encoded []byte, request proto.Message) error {
 	if _, isBatch := request.(*wqkvv1.BatchGetRequest); !isBatch {
-		return nil
+		return checkJSONPaymentSize(encoded)
 	}
 	for decoder, keyCount := jsontext.NewDecoder(bytes.NewBuffer(encoded), jsontext.AllowDuplicateNames(true)), 0; ; {
 		switch token, err := decoder.ReadToken(); {

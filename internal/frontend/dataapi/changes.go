@@ -33,11 +33,7 @@ func (s *Service) serveListChanges(
 	if !charge.reserveBytes(page.SizeBytes) {
 		return nil, charge.describeRefusal()
 	}
-	response := &wqkvv1.ListChangesResponse{Cursor: page.Cursor, RetainedSince: timestamppb.New(page.RetainedSince)}
-	for index := range page.Changes {
-		response.Changes = append(response.Changes, convertChange(&page.Changes[index]))
-	}
-	return response, nil
+	return &wqkvv1.ListChangesResponse{Changes: convertChanges(page.Changes), Cursor: page.Cursor, RetainedSince: timestamppb.New(page.RetainedSince)}, nil
 }
 
 // parseTimeBound returns the zero time for an absent field.
@@ -54,27 +50,53 @@ func parseTimeBound(name string, bound *timestamppb.Timestamp) (time.Time, *conn
 	return bound.AsTime(), nil
 }
 
-// convertChange returns a message that aliases change.Value.
-func convertChange(change *command.Change) *wqkvv1.Change {
-	message := &wqkvv1.Change{
-		Key:          string(change.Key),
-		Version:      change.Version,
-		Kind:         change.Kind,
-		Delta:        change.Delta,
-		Value:        change.Value,
-		Counterparty: string(change.Counterparty),
-		// The Go client can send any bytes, and protobuf would refuse the whole response.
-		IdempotencyKey: strings.ToValidUTF8(string(change.IdempotencyKey), "\ufffd"),
-		Metadata:       string(change.Metadata),
+// convertedChange lets one allocation serve all messages of a response. Separate ones would take longer than the encoding.
+type convertedChange struct {
+	message wqkvv1.Change
+	time    timestamppb.Timestamp
+}
+
+// convertChanges returns messages that alias changes.
+func convertChanges(changes []command.Change) []*wqkvv1.Change {
+	converted := make([]convertedChange, len(changes))
+	messages := make([]*wqkvv1.Change, len(changes))
+	for index := range changes {
+		converted[index].fillMessage(&changes[index])
+		messages[index] = &converted[index].message
 	}
+	return messages
+}
+
+// fillMessage requires c to be zero.
+func (c *convertedChange) fillMessage(change *command.Change) {
+	message := &c.message
+	message.Key = string(change.Key)
+	message.Version = change.Version
+	message.Kind = change.Kind
+	message.Delta = change.Delta
+	message.Value = change.Value
+	message.Counterparty = string(change.Counterparty)
+	message.Metadata = string(change.Metadata)
 	if change.Kind != command.SnapshotChangeKind {
-		message.Time = timestamppb.New(time.UnixMilli(change.TimeMs))
+		changeTime := time.UnixMilli(change.TimeMs)
+		c.time.Seconds = changeTime.Unix()
+		c.time.Nanos = int32(changeTime.Nanosecond())
+		message.Time = &c.time
+	}
+	for _, leg := range change.Legs {
+		message.Legs = append(message.Legs, &wqkvv1.ChangeLeg{LegIndex: uint32(leg.Index), Counterparty: string(leg.Counterparty), Amount: leg.Amount})
 	}
 	if change.HasBalance {
-		message.Balance = new(change.Balance)
+		message.Balance = &change.Balance
 	}
-	if change.RequestID != (command.RequestID{}) {
-		message.RequestId = change.RequestID.String()
+	message.RequestId, message.IdempotencyKey = formatIdentity(change.RequestID, change.IdempotencyKey)
+}
+
+// formatIdentity returns the fields request_id and idempotency_key of a response.
+func formatIdentity(id command.RequestID, key []byte) (requestID, idempotencyKey string) {
+	if id != (command.RequestID{}) {
+		requestID = id.String()
 	}
-	return message
+	// The Go client can send any bytes, and protobuf would refuse the whole response.
+	return requestID, strings.ToValidUTF8(string(key), "\ufffd")
 }

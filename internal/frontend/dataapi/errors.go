@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/frontend/h2server"
 	"bunting.example/wqkv/internal/router"
@@ -98,6 +99,18 @@ func checkUnknownFields(request proto.Message) error {
 	if unknown := request.ProtoReflect().GetUnknown(); len(unknown) > 0 {
 		number, _, _ := protowire.ConsumeTag(unknown)
 		return fmt.Errorf("request has unknown field number %d", number)
+	}
+	switch parent := request.(type) {
+	case debitRequest:
+		for index, leg := range parent.GetLegs() {
+			if err := checkUnknownFields(leg); err != nil {
+				return fmt.Errorf("legs[%d]: %w", index, err)
+			}
+		}
+	case interface{ GetRules() *wqkvv1.AccountRules }:
+		if err := checkUnknownFields(parent.GetRules()); err != nil {
+			return fmt.Errorf("rules: %w", err)
+		}
 	}
 	return nil
 }

@@ -12,7 +12,6 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/frontend/h1server"
 	"bunting.example/wqkv/internal/frontend/port"
-	"bunting.example/wqkv/internal/router"
 )
 
 // maxDirectJSONBytes is the largest body that is allocated before it has arrived.
@@ -53,8 +52,8 @@ func (s *Service) SelectJSON(request *http.Request) h1server.Handler {
 	if method == nil || !isPlain {
 		return nil
 	}
-	caller := router.GetCaller(request.Context())
-	return func(body, buffer []byte) (int, []byte) { return s.executeJSON(caller, method, body, buffer, timeout) }
+	from := s.identifyCaller(request)
+	return func(body, buffer []byte) (int, []byte) { return s.executeJSON(from, method, body, buffer, timeout) }
 }
 
 // buildJSONHandler serves the usual JSON call without connect, and leaves every other request to general.
@@ -70,7 +69,7 @@ func (s *Service) buildJSONHandler(method *keyMethod, general http.Handler) http
 			port.WriteError(writer, request, newError(connect.CodeInvalidArgument, "read message: %v", err))
 			return
 		}
-		statusCode, response := s.executeJSON(router.GetCaller(request.Context()), method, body, nil, timeout)
+		statusCode, response := s.executeJSON(s.identifyCaller(request), method, body, nil, timeout)
 		writer.Header()["Content-Type"] = jsonContentType
 		writer.WriteHeader(statusCode)
 		_, _ = writer.Write(response) // It fails only if the caller has disconnected.
@@ -78,7 +77,7 @@ func (s *Service) buildJSONHandler(method *keyMethod, general http.Handler) http
 }
 
 // executeJSON appends the response to the request in body to buffer. timeout may be zero.
-func (s *Service) executeJSON(caller router.CallerID, method *keyMethod, body, buffer []byte, timeout time.Duration) (statusCode int, response []byte) {
+func (s *Service) executeJSON(from caller, method *keyMethod, body, buffer []byte, timeout time.Duration) (statusCode int, response []byte) {
 	request := method.newRequest()
 	if err := jsonCodec.Unmarshal(body, request); err != nil {
 		statusCode, response = encodeJSONError(newError(connect.CodeInvalidArgument, "unmarshal message: %v", err))
@@ -91,7 +90,7 @@ func (s *Service) executeJSON(caller router.CallerID, method *keyMethod, body, b
 	call := jsonCalls.Get().(*jsonCall)
 	defer jsonCalls.Put(call)
 	call.response = buffer
-	s.submit(caller, method, request, deadline, func(result *command.Result, failed *failure) {
+	s.submit(from, method, request, deadline, func(result *command.Result, failed *failure) {
 		if failed == nil {
 			var err error
 			if call.response, err = jsonCodec.MarshalAppend(call.response, method.buildResponse(result)); err != nil {

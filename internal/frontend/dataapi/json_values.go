@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/core/command"
 )
 
 // appendReadResponse writes the JSON of the responses that carry many or large values, and reports
@@ -18,7 +19,7 @@ func appendReadResponse(encoded []byte, message proto.Message) (_ []byte, isRead
 	switch response := message.(type) {
 	case *wqkvv1.GetResponse:
 		encoded = strconv.AppendBool(append(encoded, `{"found":`...), response.Found)
-		return appendValueAndVersion(encoded, response.Value, response.Version), true
+		return appendValueFields(encoded, response), true
 	case *wqkvv1.BatchGetResponse:
 		encoded = appendArray(append(encoded, `{"results":`...), response.Results, func(encoded []byte, result *wqkvv1.BatchGetResult) []byte {
 			return strconv.AppendBool(append(encoded, `,"found":`...), result.Found)
@@ -27,19 +28,25 @@ func appendReadResponse(encoded []byte, message proto.Message) (_ []byte, isRead
 	case *wqkvv1.ScanResponse:
 		encoded = appendArray(append(encoded, `{"entries":`...), response.Entries, nil)
 		return append(appendJSONString(append(encoded, `,"cursor":`...), response.Cursor), '}'), true
+	case *wqkvv1.WatchResponse:
+		return appendWatchResponse(encoded, response), true
 	}
 	return encoded, false
 }
 
-type keyedValue interface {
-	GetKey() string
+type versionedValue interface {
 	GetValue() []byte
 	GetVersion() uint64
 }
 
+type keyedValue interface {
+	versionedValue
+	GetKey() string
+}
+
 // appendArray calls appendFields, if it is not nil, between an element's key and its value.
 func appendArray[Element keyedValue](encoded []byte, elements []Element, appendFields func([]byte, Element) []byte) []byte {
-	const elementOverheadBytes = 72
+	const elementOverheadBytes = 96
 	var sizeBytes int
 	for _, element := range elements {
 		sizeBytes += elementOverheadBytes + len(element.GetKey()) + base64.StdEncoding.EncodedLen(len(element.GetValue()))
@@ -53,15 +60,19 @@ func appendArray[Element keyedValue](encoded []byte, elements []Element, appendF
 		if appendFields != nil {
 			encoded = appendFields(encoded, element)
 		}
-		encoded = appendValueAndVersion(encoded, element.GetValue(), element.GetVersion())
+		encoded = appendValueFields(encoded, element)
 	}
 	return append(encoded, ']')
 }
 
-// appendValueAndVersion also closes the object.
-func appendValueAndVersion(encoded, value []byte, version uint64) []byte {
-	encoded = base64.StdEncoding.AppendEncode(append(encoded, `,"value":"`...), value)
-	return append(strconv.AppendUint(append(encoded, `","version":"`...), version, 10), `"}`...)
+// appendValueFields also closes the object. The text of a balance is the value.
+func appendValueFields(encoded []byte, message versionedValue) []byte {
+	encoded = base64.StdEncoding.AppendEncode(append(encoded, `,"value":"`...), message.GetValue())
+	encoded = strconv.AppendUint(append(encoded, `","version":"`...), message.GetVersion(), 10)
+	if _, ok := command.ParseBalance(message.GetValue()); ok {
+		encoded = append(append(encoded, `","balance":"`...), message.GetValue()...)
+	}
+	return append(encoded, `"}`...)
 }
 
 // appendJSONString requires valid UTF-8, which every stored key is.

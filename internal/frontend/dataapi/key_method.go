@@ -74,11 +74,11 @@ func (m *keyMethod) parseCommand(request proto.Message) (command.Command, *conne
 }
 
 // submit starts request and calls done exactly once, with a borrowed result or an error. done must not block.
-func (s *Service) submit(caller router.CallerID, method *keyMethod, request proto.Message, callerDeadline time.Time, done func(*command.Result, *failure)) {
+func (s *Service) submit(from caller, method *keyMethod, request proto.Message, callerDeadline time.Time, done func(*command.Result, *failure)) {
 	if parsed, err := method.parseCommand(request); err != nil {
 		done(nil, newFailure(err))
 	} else {
-		s.submitCommand(caller, method, &parsed, ComputeDeadline(time.Now(), callerDeadline, s.config.Timeout), done)
+		s.submitCommand(from, method, &parsed, ComputeDeadline(time.Now(), callerDeadline, s.config.Timeout), false, done)
 	}
 }
 
@@ -100,10 +100,19 @@ func (s *Service) refuseCommand(method *keyMethod, request *command.Command, cau
 	return failed
 }
 
-// submitCommand is submit for a valid request, and a deadline from ComputeDeadline.
-func (s *Service) submitCommand(caller router.CallerID, method *keyMethod, request *command.Command, deadline time.Time, done func(*command.Result, *failure)) {
+// submitCommand is submit for a valid request, and a deadline from ComputeDeadline. It returns false, and never calls done, if the router defers request.
+func (s *Service) submitCommand(from caller, method *keyMethod, request *command.Command, deadline time.Time, canDefer bool, done func(*command.Result, *failure)) bool {
+	if err := from.permit.CheckCommand(request); err != nil {
+		done(nil, s.refuseCommand(method, request, &refusal{status: command.StatusDenied, message: err.Error()}))
+		return true
+	}
+	from.permit.AttachScope(request)
 	startTime, requestID := s.beginRequest(), request.GetResolvableID()
-	s.config.Router.SubmitAs(caller, s.config.Router.FindShard(request.Key), request, deadline, func(result *command.Result) {
+	kind := request.Kind
+	isSubmitted := s.config.Router.SubmitOrDefer(from.id, s.config.Router.FindShard(request.Key), request, deadline, canDefer, func(result *command.Result) {
+		if result.Status.IsDefinite() && checkReadValue(kind, result) != nil {
+			result = &command.Result{Status: command.StatusUnavailable, Message: "the replica's answer is malformed"}
+		}
 		if result.Status.IsDefinite() {
 			s.endRequest(method.name, startTime, nil)
 			done(result, nil)
@@ -113,12 +122,16 @@ func (s *Service) submitCommand(caller router.CallerID, method *keyMethod, reque
 		s.endRequest(method.name, startTime, failed.err)
 		done(nil, failed)
 	})
+	if !isSubmitted {
+		s.pendingCount.Add(-1)
+	}
+	return isSubmitted
 }
 
 // execute is submit that waits. The router ends every request by its deadline.
 func (s *Service) execute(ctx context.Context, method *keyMethod, request proto.Message) (response proto.Message, failed *failure) {
 	finished := make(chan struct{})
-	s.submit(router.GetCaller(ctx), method, request, getDeadline(ctx), func(result *command.Result, outcome *failure) {
+	s.submit(getCaller(ctx), method, request, getDeadline(ctx), func(result *command.Result, outcome *failure) {
 		if failed = outcome; failed == nil {
 			response = method.buildOwnedResponse(result)
 		}
@@ -129,7 +142,7 @@ func (s *Service) execute(ctx context.Context, method *keyMethod, request proto.
 }
 
 // buildUnaryHandler serves plain gRPC without a goroutine: the router's callback sends the response.
-func (s *Service) buildUnaryHandler(method *keyMethod, caller router.CallerID) h2server.UnaryHandler {
+func (s *Service) buildUnaryHandler(method *keyMethod, from caller) h2server.UnaryHandler {
 	return func(call *h2server.Call, message []byte) {
 		request := method.newRequest()
 		if err := decodeRequest(message, request); err != nil {
@@ -142,7 +155,7 @@ func (s *Service) buildUnaryHandler(method *keyMethod, caller router.CallerID) h
 				return
 			}
 		}
-		s.submit(caller, method, request, call.GetDeadline(), func(result *command.Result, failed *failure) {
+		s.submit(from, method, request, call.GetDeadline(), func(result *command.Result, failed *failure) {
 			if failed != nil {
 				call.Fail(failed.getGRPCStatus())
 			} else {

@@ -18,10 +18,12 @@ func buildLookupCommand(request *wqkvv1.LookupRequest) (command.Command, error) 
 func buildLookupResponse(result *command.Result) *wqkvv1.LookupResponse {
 	answer := result.GetLookupAnswer()
 	return &wqkvv1.LookupResponse{
-		State:     answer.State.String(),
-		Reason:    answer.FormatReason(),
-		Version:   answer.Version,
-		Balance:   answer.Balance,
-		ExpiresAt: convertExpiresAt(result),
+		State:          answer.State.String(),
+		Reason:         answer.FormatReason(),
+		Version:        answer.Version,
+		Balance:        answer.Balance,
+		FailedLegIndex: uint32(answer.FailedLeg.GetIndex()),
+		Refunded:       answer.IsRefunded(),
+		ExpiresAt:      convertExpiresAt(result),
 	}
 }

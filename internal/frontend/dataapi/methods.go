@@ -3,9 +3,7 @@ package dataapi
 import (
 	"errors"
 	"strconv"
-	"time"
 
-	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
@@ -25,6 +23,10 @@ var keyMethods = []*keyMethod{
 	defineMethod("Capture", security.RoleWrite, buildCaptureCommand, buildCaptureResponse),
 	defineMethod("Void", security.RoleWrite, buildVoidCommand, buildVoidResponse),
 	defineMethod("Lookup", security.RoleRead, buildLookupCommand, buildLookupResponse),
+	defineMethod("CreateAccount", security.RoleWrite, buildCreateAccountCommand, buildCreateAccountResponse),
+	defineMethod("UpdateAccount", security.RoleWrite, buildUpdateAccountCommand, buildUpdateAccountResponse),
+	defineMethod("GetAccount", security.RoleRead, buildGetAccountCommand, buildGetAccountResponse),
+	defineMethod("ListHolds", security.RoleRead, buildListHoldsCommand, buildListHoldsResponse),
 }
 
 // identifiedRequest is the request of a write, or one that names a write.
@@ -35,7 +37,11 @@ type identifiedRequest interface {
 }
 
 func buildWrite(kind command.Kind, key string, request identifiedRequest) (write command.Command, err error) {
-	write.Kind, write.Key = kind, []byte(key)
+	return completeWrite(command.Command{Kind: kind, Key: []byte(key)}, request)
+}
+
+// completeWrite adds the identity and the metadata of request.
+func completeWrite(write command.Command, request identifiedRequest) (_ command.Command, err error) {
 	if annotated, ok := request.(interface{ GetMetadata() string }); ok && annotated.GetMetadata() != "" {
 		write.Metadata = []byte(annotated.GetMetadata())
 	}
@@ -53,7 +59,8 @@ func buildConditionalWrite(kind command.Kind, key string, request identifiedRequ
 		return write, errors.New("exactly one of expected_version (0: the key must not exist) and overwrite is required")
 	}
 	write, err = buildWrite(kind, key, request)
-	if write.Condition.Overwrite = overwrite; expectedVersion != nil {
+	write.Condition.Overwrite = overwrite
+	if expectedVersion != nil {
 		write.Condition.ExpectedVersion = *expectedVersion
 	}
 	return write, err
@@ -66,7 +73,15 @@ func buildGetCommand(request *wqkvv1.GetRequest) (command.Command, error) {
 }
 
 func buildGetResponse(result *command.Result) *wqkvv1.GetResponse {
-	return &wqkvv1.GetResponse{Found: result.Status == command.StatusOK, Value: result.Value, Version: result.Version}
+	return &wqkvv1.GetResponse{Found: result.Status == command.StatusOK, Value: result.Value, Version: result.Version, Balance: findBalance(result.Value)}
+}
+
+// findBalance returns nil unless value is a balance.
+func findBalance(value []byte) *int64 {
+	if balance, ok := command.ParseBalance(value); ok {
+		return new(balance)
+	}
+	return nil
 }
 
 func buildPutCommand(request *wqkvv1.PutRequest) (command.Command, error) {
@@ -113,78 +128,4 @@ func buildAddCommand(request *wqkvv1.AddRequest) (add command.Command, err error
 
 func buildAddResponse(result *command.Result) *wqkvv1.AddResponse {
 	return &wqkvv1.AddResponse{Applied: isApplied(result), Balance: result.Balance, Version: result.Version, Reason: result.GetRejection()}
-}
-
-// debitRequest is the request of a Transfer or a Hold.
-type debitRequest interface {
-	identifiedRequest
-	GetFrom() string
-	GetTo() string
-	GetAmount() int64
-	GetMinBalance() int64
-	GetHoldTimeout() *durationpb.Duration
-}
-
-// buildDebit returns a hold if request has a hold_timeout, and otherwise a transfer.
-func buildDebit(request debitRequest) (command.Command, error) {
-	debit, err := buildWrite(command.Transfer, request.GetFrom(), request)
-	debit.Transfer.Destination = []byte(request.GetTo())
-	debit.Transfer.Amount = request.GetAmount()
-	debit.Transfer.MinBalance = request.GetMinBalance()
-	if err == nil && request.GetHoldTimeout() != nil {
-		err = debit.SetHoldTimeout(request.GetHoldTimeout().AsDuration())
-	}
-	return debit, err
-}
-
-func buildTransferCommand(request *wqkvv1.TransferRequest) (command.Command, error) {
-	transfer, err := buildDebit(request)
-	transfer.IsOldForm = transfer.Transfer.HoldTimeoutMs != 0
-	return transfer, err
-}
-
-func buildTransferResponse(result *command.Result) *wqkvv1.TransferResponse {
-	return &wqkvv1.TransferResponse{Applied: isApplied(result), FromBalance: result.Balance, Version: result.Version, Reason: result.GetRejection()}
-}
-
-func buildHoldCommand(request *wqkvv1.HoldRequest) (command.Command, error) {
-	if request.HoldTimeout == nil {
-		return command.Command{}, errors.New("hold_timeout is required")
-	}
-	return buildDebit(request)
-}
-
-func buildHoldResponse(result *command.Result) *wqkvv1.HoldResponse {
-	response := &wqkvv1.HoldResponse{Applied: isApplied(result), FromBalance: result.Balance, Version: result.Version, Reason: result.GetRejection()}
-	response.ExpiresAt = convertExpiresAt(result)
-	return response
-}
-
-// convertExpiresAt returns nil unless result is that of an open hold.
-func convertExpiresAt(result *command.Result) *timestamppb.Timestamp {
-	if result.ExpiresAtMs == 0 {
-		return nil
-	}
-	return timestamppb.New(time.UnixMilli(result.ExpiresAtMs))
-}
-
-func buildCaptureCommand(request *wqkvv1.CaptureRequest) (command.Command, error) {
-	capture, err := buildWrite(command.Capture, request.From, request)
-	capture.IsOldForm = request.Amount == nil && request.CaptureAll == nil
-	if err == nil {
-		err = capture.SetCaptureAmount(request.Amount, request.GetCaptureAll() || capture.IsOldForm)
-	}
-	return capture, err
-}
-
-func buildCaptureResponse(result *command.Result) *wqkvv1.CaptureResponse {
-	return &wqkvv1.CaptureResponse{Applied: isApplied(result), Reason: result.GetRejection()}
-}
-
-func buildVoidCommand(request *wqkvv1.VoidRequest) (command.Command, error) {
-	return buildWrite(command.Void, request.From, request)
-}
-
-func buildVoidResponse(result *command.Result) *wqkvv1.VoidResponse {
-	return &wqkvv1.VoidResponse{Applied: isApplied(result), Reason: result.GetRejection()}
 }

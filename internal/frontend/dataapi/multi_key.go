@@ -12,6 +12,7 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/frontend/h2server"
 	"bunting.example/wqkv/internal/frontend/port"
+	"bunting.example/wqkv/internal/network/grant"
 	"bunting.example/wqkv/internal/router"
 )
 
@@ -25,19 +26,24 @@ const (
 type multiKeyMethod struct {
 	name              string
 	buildHandler      func(*Service, connect.HandlerOption) http.Handler
-	buildUnaryHandler func(*Service, router.CallerID) h2server.UnaryHandler
+	buildUnaryHandler func(*Service, caller) h2server.UnaryHandler
 }
 
 var multiKeyMethods = []multiKeyMethod{
-	defineMultiKeyMethod("BatchGet", (*Service).serveBatchGet),
-	defineMultiKeyMethod("Scan", (*Service).serveScan),
-	defineMultiKeyMethod("ListChanges", (*Service).serveListChanges),
+	defineMultiKeyMethod("BatchGet", grant.Read, (*wqkvv1.BatchGetRequest).GetKeys, (*Service).serveBatchGet),
+	defineMultiKeyMethod("Scan", grant.Scan, func(request *wqkvv1.ScanRequest) []string { return []string{request.Prefix} }, (*Service).serveScan),
+	defineMultiKeyMethod("ListChanges", grant.History, func(request *wqkvv1.ListChangesRequest) []string { return []string{request.Key} }, (*Service).serveListChanges),
 }
 
+// defineMultiKeyMethod takes the operation that the caller needs on each key or prefix of listKeys.
 func defineMultiKeyMethod[Request, Response any, RequestPointer messagePointer[Request], ResponsePointer messagePointer[Response]](
-	name string, serve func(*Service, context.Context, RequestPointer, *responseCharge) (ResponsePointer, *connect.Error),
+	name string, operation grant.Operation, listKeys func(RequestPointer) []string,
+	serve func(*Service, context.Context, RequestPointer, *responseCharge) (ResponsePointer, *connect.Error),
 ) multiKeyMethod {
-	execute := func(ctx context.Context, s *Service, request RequestPointer, callerDeadline time.Time, charge *responseCharge) (ResponsePointer, *connect.Error) {
+	execute := func(ctx context.Context, s *Service, from caller, request RequestPointer, callerDeadline time.Time, charge *responseCharge) (ResponsePointer, *connect.Error) {
+		if err := from.checkKeys(operation, listKeys(request)...); err != nil {
+			return nil, err
+		}
 		startTime := s.beginRequest()
 		ctx, cancel := context.WithDeadline(ctx, ComputeDeadline(startTime, callerDeadline, s.config.Timeout))
 		defer cancel()
@@ -52,7 +58,7 @@ func defineMultiKeyMethod[Request, Response any, RequestPointer messagePointer[R
 				if request.limitErr != nil {
 					return nil, request.limitErr
 				}
-				response, err := execute(ctx, s, &request.message, getDeadline(ctx), getResponseCharge(ctx))
+				response, err := execute(ctx, s, getCaller(ctx), &request.message, getDeadline(ctx), getResponseCharge(ctx))
 				if err != nil {
 					return nil, err
 				}
@@ -60,8 +66,8 @@ func defineMultiKeyMethod[Request, Response any, RequestPointer messagePointer[R
 			}, options)
 			return limitResponses(port.CheckBody(handler, MaxRequestBytes), &s.responses)
 		},
-		buildUnaryHandler: func(s *Service, caller router.CallerID) h2server.UnaryHandler {
-			ctx := router.WithCaller(context.Background(), caller)
+		buildUnaryHandler: func(s *Service, from caller) h2server.UnaryHandler {
+			ctx := router.WithCaller(context.Background(), from.id)
 			return func(call *h2server.Call, message []byte) {
 				request := RequestPointer(new(Request))
 				if err := decodeRequest(message, request); err != nil {
@@ -71,7 +77,7 @@ func defineMultiKeyMethod[Request, Response any, RequestPointer messagePointer[R
 				go func() {
 					charge := &responseCharge{budget: &s.responses}
 					defer charge.release()
-					if response, err := execute(ctx, s, request, call.GetDeadline(), charge); err != nil {
+					if response, err := execute(ctx, s, from, request, call.GetDeadline(), charge); err != nil {
 						failCall(call, err)
 					} else {
 						call.ReplyAndWait(response)
@@ -97,6 +103,7 @@ func (s *Service) serveBatchGet(ctx context.Context, request *wqkvv1.BatchGetReq
 	for index := range results {
 		message, result := &messages[index], &results[index]
 		message.Key, message.Found, message.Value, message.Version = request.Keys[index], result.Status == command.StatusOK, result.Value, result.Version
+		message.Balance = findBalance(result.Value)
 		response.Results[index] = message
 	}
 	return response, nil
@@ -112,6 +119,7 @@ func (s *Service) serveScan(ctx context.Context, request *wqkvv1.ScanRequest, ch
 	for index, entry := range entries {
 		message := &messages[index]
 		message.Key, message.Value, message.Version, response.Entries[index] = string(entry.Key), entry.Value, entry.Version, message
+		message.Balance = findBalance(entry.Value)
 		sizeBytes += len(entry.Key) + len(entry.Value)
 	}
 	if !charge.reserveBytes(sizeBytes) {

@@ -54,6 +54,10 @@ func buildOriginalWrite(message proto.Message) (command.Command, error) {
 		return buildCaptureCommand(request)
 	case *wqkvv1.VoidRequest:
 		return buildVoidCommand(request)
+	case *wqkvv1.CreateAccountRequest:
+		return buildCreateAccountCommand(request)
+	case *wqkvv1.UpdateAccountRequest:
+		return buildUpdateAccountCommand(request)
 	}
 	return command.Command{}, errors.New("this kind of write cannot be resolved")
 }
@@ -61,6 +65,8 @@ func buildOriginalWrite(message proto.Message) (command.Command, error) {
 func buildResolveResponse(result *command.Result) *wqkvv1.ResolveResponse {
 	response := &wqkvv1.ResolveResponse{Outcome: result.GetResolveOutcome(), Reason: result.GetRejection(), Version: result.Version, Balance: result.Balance}
 	response.ExpiresAt = convertExpiresAt(result)
+	response.Refunded = result.IsRefunded()
+	response.FailedLegIndex = uint32(result.GetFailedLegIndex())
 	if result.Status != command.StatusNotFound {
 		response.Applied = new(isApplied(result))
 	}

@@ -16,6 +16,7 @@ import (
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/frontend/h2server"
 	"bunting.example/wqkv/internal/frontend/port"
+	"bunting.example/wqkv/internal/network/grant"
 	"bunting.example/wqkv/internal/network/security"
 	"bunting.example/wqkv/internal/router"
 )
@@ -41,6 +42,8 @@ type Config struct {
 	MaxResponseBytes int64
 	// IsAllowed reports whether the routes of AddRoutes would pass request to a handler that requires the role.
 	IsAllowed func(request *http.Request, required security.Role) bool
+	// Grants, unless it is nil, limits the callers below the admin role further.
+	Grants *grant.File
 	// ObserveCall, if set, receives the method, the code and the duration of each valid request. It must not block.
 	ObserveCall func(method, code string, duration time.Duration)
 }
@@ -70,13 +73,13 @@ func (s *Service) AddRoutes(route port.RouteFunc) {
 		port.BuildHandlerOptions(MaxRequestBytes, jsonHooks), connect.WithCodec(unaryCodec{}),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(rejectUnknownFields)))
 	for _, method := range keyMethods {
-		route(method.role, s.buildJSONHandler(method, port.CheckBody(method.buildHandler(s, options), MaxRequestBytes)), formatProcedure(method.name))
+		route(method.role, s.buildJSONHandler(method, port.CheckBody(s.attachCaller(method.buildHandler(s, options)), MaxRequestBytes)), formatProcedure(method.name))
 	}
 	for _, method := range multiKeyMethods {
-		route(security.RoleRead, method.buildHandler(s, options), formatProcedure(method.name))
+		route(security.RoleRead, s.attachCaller(method.buildHandler(s, options)), formatProcedure(method.name))
 	}
 	route(security.RoleRead, s.buildStreamHandler(options), wqkvv1connect.KVStreamExecuteProcedure)
-	route(security.RoleRead, s.buildWatchHandler(options), wqkvv1connect.KVWatchProcedure)
+	route(security.RoleRead, s.attachCaller(s.buildWatchHandler(options)), wqkvv1connect.KVWatchProcedure)
 }
 
 // findKeyMethod returns nil unless request names a single-key method that its caller may call.
@@ -93,11 +96,11 @@ func (s *Service) findKeyMethod(request *http.Request) *keyMethod {
 // SelectUnary is the h2server.UnarySelector of wqkv.v1.KV. It leaves to the routes every request that must be refused.
 func (s *Service) SelectUnary(request *http.Request) h2server.UnaryHandler {
 	if method := s.findKeyMethod(request); method != nil {
-		return s.buildUnaryHandler(method, router.GetCaller(request.Context()))
+		return s.buildUnaryHandler(method, s.identifyCaller(request))
 	}
 	for _, method := range multiKeyMethods {
 		if request.RequestURI == formatProcedure(method.name) && s.config.IsAllowed(request, security.RoleRead) {
-			return method.buildUnaryHandler(s, router.GetCaller(request.Context()))
+			return method.buildUnaryHandler(s, s.identifyCaller(request))
 		}
 	}
 	return nil

@@ -28,7 +28,6 @@ import (
 	"bunting.example/wqkv/internal/frontend/h2server"
 	"bunting.example/wqkv/internal/frontend/port"
 	"bunting.example/wqkv/internal/network/security"
-	"bunting.example/wqkv/internal/router"
 )
 
 const (
@@ -56,7 +55,7 @@ var responseMessages = sync.Pool{New: func() any { return new(responseMessage) }
 
 type operationStream struct {
 	service *Service
-	caller  router.CallerID
+	caller  caller
 	// canWrite is the caller's role; the route requires only that of a read.
 	canWrite bool
 	// releaseUpload tells the port that the messages read so far use no more memory.
@@ -98,7 +97,7 @@ func (s *Service) buildStreamHandler(options connect.HandlerOption) http.Handler
 			return
 		}
 		stream := &operationStream{
-			service: s, caller: router.GetCaller(request.Context()), canWrite: s.config.IsAllowed(request, security.RoleWrite),
+			service: s, caller: s.identifyCaller(request), canWrite: s.config.IsAllowed(request, security.RoleWrite),
 			hasWork: make(chan struct{}, 1), hasFreeShares: make(chan struct{}, 1), window: newStreamWindow(),
 		}
 		if request.ProtoMajor == 2 { // connect refuses the others.

@@ -30,12 +30,29 @@ func (s *operationStream) admitOperation(id flowID, operation queuedOperation) (
 		return windowShare{}, &backlogRefusal
 	}
 	s.messageBytes -= operation.getUsage().queuedBytes
-	if s.window.enqueueOperation(flow, operation); !s.isServingBacklog {
+	s.window.enqueueOperation(flow, operation)
+	s.startServingBacklog(operation.arrivedAt)
+	return windowShare{}, nil
+}
+
+// deferOperation takes an operation for which the router has no room. In the backlog it stops the receiver, as it does beside a full window.
+func (s *operationStream) deferOperation(share windowShare, operation queuedOperation) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isClosed {
+		s.meter.Add(operation.getUsage().queuedBytes)
+		s.window.deferOperation(share, operation)
+		s.startServingBacklog(time.Now())
+	}
+}
+
+// startServingBacklog requires the mutex.
+func (s *operationStream) startServingBacklog(now time.Time) {
+	if !s.isServingBacklog {
 		s.isServingBacklog = true
-		s.checkBacklog(operation.arrivedAt)
+		s.checkBacklog(now)
 		go s.serveBacklog()
 	}
-	return windowShare{}, nil
 }
 
 // checkBacklog requires the mutex.
@@ -45,6 +62,7 @@ func (s *operationStream) checkBacklog(now time.Time) {
 	}
 	s.backlogCheckedAt = now
 	s.window.detectStalls(now)
+	s.window.allowRetries(now)
 	s.window.adjustBacklogLimit(s.meter.Account.HasSpareCapacity())
 }
 

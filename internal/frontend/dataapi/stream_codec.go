@@ -22,7 +22,7 @@ const (
 	resultsField    = 1  // of StreamResponse
 	idField         = 1  // of StreamOperation and StreamResult
 	errorField      = 2  // of StreamResult
-	maxMethodField  = 12 // of both
+	maxMethodField  = 16 // of both
 )
 
 // requestMessage is a StreamRequest whose operations are still encoded.

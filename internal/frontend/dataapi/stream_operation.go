@@ -1,8 +1,6 @@
 package dataapi
 
 import (
-	"time"
-
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -59,12 +57,13 @@ func (s *operationStarter) startOperations(operations [][]byte, timing *messageT
 			s.stream.queueError(operation.id, windowShare{}, err)
 			continue
 		}
-		flow := flowID{s.stream.service.config.Router.FindShard(request.Key), request.Kind.IsRead()}
+		flow := flowID{s.stream.service.config.Router.FindShard(request.Key), request.Kind.IsRead(), request.Kind.IsSettling()}
 		hasSmallResult := !flow.isRead && request.Kind != command.Put // A rejected Put returns the current value.
-		if share, refused := s.stream.admitOperation(flow, queuedOperation{encoded, timing, hasSmallResult}); refused != nil {
+		queued := queuedOperation{encoded, timing, hasSmallResult}
+		if share, refused := s.stream.admitOperation(flow, queued); refused != nil {
 			s.stream.refuseOperation(operation, &request, refused)
 		} else if share.flow != nil {
-			s.stream.submitOperation(operation, &request, share, timing.deadline)
+			s.stream.submitOperation(operation, &request, share, queued)
 		}
 	}
 }
@@ -78,7 +77,7 @@ func (s *operationStarter) resumeOperation(dequeued *dequeuedOperation) {
 	case dequeued.share.flow == nil:
 		s.stream.refuseOperation(operation, &request, &backlogRefusal)
 	default:
-		s.stream.submitOperation(operation, &request, dequeued.share, dequeued.deadline)
+		s.stream.submitOperation(operation, &request, dequeued.share, dequeued.queuedOperation)
 	}
 }
 
@@ -109,9 +108,10 @@ func (s *operationStream) refuseOperation(operation streamOperation, request *co
 	s.queueResult(operation.id, errorField, failed.getStreamError(), windowShare{})
 }
 
-func (s *operationStream) submitOperation(operation streamOperation, request *command.Command, share windowShare, deadline time.Time) {
+// submitOperation returns an operation without a timeout to the backlog if the router's queue is full.
+func (s *operationStream) submitOperation(operation streamOperation, request *command.Command, share windowShare, queued queuedOperation) {
 	id, field, method := operation.id, operation.methodField, streamMethods[operation.methodField]
-	s.service.submitCommand(s.caller, method, request, deadline, func(result *command.Result, failed *failure) {
+	isSubmitted := s.service.submitCommand(s.caller, method, request, queued.deadline, queued.timeout == 0, func(result *command.Result, failed *failure) {
 		switch {
 		case failed != nil:
 			s.queueResult(id, errorField, failed.getStreamError(), share)
@@ -123,6 +123,9 @@ func (s *operationStream) submitOperation(operation streamOperation, request *co
 			s.queueError(id, share, ConvertRouterError(&router.Error{Status: command.StatusUnknown, Refusal: command.RefusalOverload, Message: message}))
 		}
 	})
+	if !isSubmitted {
+		s.deferOperation(share, queued)
+	}
 }
 
 func (s *operationStream) queueError(id uint64, share windowShare, err *connect.Error) {

@@ -32,12 +32,17 @@ const (
 	burstDivisor = 8
 	// minActiveBytes is the part of the window that a stream keeps however late it is read.
 	minActiveBytes = windowBytes / 32
+	// startsPerResult lets a deferred flow double in each round trip, and wastes at most one start per result.
+	startsPerResult = 2
+	// maxDeferralSilence is five checks of the backlog. A retry of every flow at each check cost 100 streams a third of their goodput.
+	maxDeferralSilence = 100 * time.Millisecond
 )
 
 // flowID separates reads from writes, because a shard can have a quorum for only the former.
+// Operations that settle earlier ones do not wait behind new work, as in the router.
 type flowID struct {
-	shard  quorum.ShardID
-	isRead bool
+	shard              quorum.ShardID
+	isRead, isSettling bool
 }
 
 type flowUsage struct {
@@ -63,6 +68,11 @@ type streamFlow struct {
 	isStalled  bool
 	// stalledAt is the latest time at which detectStalls set isStalled.
 	stalledAt time.Time
+	// isDeferred lasts from a deferral by the router until queue is empty. Meanwhile each start takes one of allowedStartCount.
+	isDeferred        bool
+	allowedStartCount int
+	// silentSince is the first check after the last result or deferral, or zero.
+	silentSince time.Time
 }
 
 // messageTiming applies to all operations of a message.
@@ -156,6 +166,9 @@ func (w *streamWindow) getFlow(id flowID) *streamFlow {
 
 // hasShare does not count stalled flows against the others, however many they are.
 func (w *streamWindow) hasShare(flow *streamFlow) bool {
+	if flow.isDeferred && flow.allowedStartCount == 0 {
+		return false
+	}
 	usedBytes := w.usedBytes
 	if !flow.isStalled {
 		usedBytes -= w.stalled.activeBytes
@@ -195,6 +208,8 @@ func (w *streamWindow) noteAnswer(flow *streamFlow, sizeBytes int) {
 func (w *streamWindow) addResult(share windowShare) {
 	if w.unsentCount++; share.flow != nil {
 		w.addUsage(share.flow, flowUsage{activeBytes: share.sizeBytes}, -1)
+		share.flow.allowedStartCount += startsPerResult
+		share.flow.silentSince = time.Time{}
 	}
 }
 
@@ -284,6 +299,34 @@ func (w *streamWindow) enqueueOperation(flow *streamFlow, operation queuedOperat
 	}
 }
 
+// deferOperation undoes takeShare, and makes operation the first of its flow's queue.
+func (w *streamWindow) deferOperation(share windowShare, operation queuedOperation) {
+	flow := share.flow
+	w.enqueueOperation(flow, operation)
+	flow.queue.Rotate(-1)
+	w.addUsage(flow, flowUsage{activeBytes: share.sizeBytes}, -1)
+	w.usedBytes -= share.sizeBytes
+	flow.isDeferred = true
+	flow.allowedStartCount = 0
+	flow.silentSince = time.Time{}
+}
+
+// allowRetries lets each deferred flow that expects no result start an operation: other calls of its connection have filled the router's queue.
+// It ends a deferral that has had no result for maxDeferralSilence, since the started operations may wait for another shard.
+func (w *streamWindow) allowRetries(now time.Time) {
+	for flow := range w.backloggedFlows.Iter() {
+		switch {
+		case !flow.isDeferred || flow.allowedStartCount > 0:
+		case flow.activeBytes == 0:
+			flow.allowedStartCount = 1
+		case flow.silentSince.IsZero():
+			flow.silentSince = now
+		case now.Sub(flow.silentSince) >= maxDeferralSilence:
+			flow.isDeferred = false
+		}
+	}
+}
+
 // noteWait takes an operation that leaves the backlog to start. A wait that a stall has caused is no overload.
 func (w *streamWindow) noteWait(flow *streamFlow, timing *messageTiming, now time.Time) {
 	if timing.timeout > 0 && flow.stalledAt.Before(timing.arrivedAt) && now.Sub(timing.arrivedAt) >= timing.timeout/burstDivisor {
@@ -305,6 +348,7 @@ func (w *streamWindow) dequeueOperations(batch []dequeuedOperation, now time.Tim
 		if isExpired := next.isExpired(now); isExpired || w.hasShare(flow) {
 			if !isExpired {
 				next.share = w.takeShare(flow, &next.queuedOperation, now)
+				flow.allowedStartCount--
 				w.noteWait(flow, next.messageTiming, now)
 			}
 			flow.queue.PopFront()
@@ -315,6 +359,8 @@ func (w *streamWindow) dequeueOperations(batch []dequeuedOperation, now time.Tim
 		}
 		if flow.queue.Len() > 0 {
 			w.backloggedFlows.PushBack(flow)
+		} else {
+			flow.isDeferred = false
 		}
 	}
 	if w.responsive.queuedBytes < w.backlogLimitBytes/2 {

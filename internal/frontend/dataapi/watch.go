@@ -15,6 +15,7 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/frontend/h2server"
 	"bunting.example/wqkv/internal/frontend/port"
+	"bunting.example/wqkv/internal/network/grant"
 	"bunting.example/wqkv/internal/router"
 )
 
@@ -72,6 +73,10 @@ func (s *Service) serveWatchLines(writer http.ResponseWriter, request *http.Requ
 
 // serveWatch returns a *connect.Error, or the error of send.
 func (s *Service) serveWatch(ctx context.Context, request *wqkvv1.WatchRequest, send func(*wqkvv1.WatchResponse) error) error {
+	from := getCaller(ctx)
+	if err := from.checkKeys(grant.Watch, request.Prefix); err != nil {
+		return err
+	}
 	// The streams have a budget of the responses' size to themselves, so that they never cause the refusal of a read.
 	maxWatchCount := max(s.responses.limitBytes/router.WatchWindowBytes, 1)
 	defer s.watchCount.Add(-1)
@@ -92,14 +97,13 @@ func (s *Service) serveWatch(ctx context.Context, request *wqkvv1.WatchRequest, 
 		Prefix: request.Prefix, Cursor: request.Cursor, WithSnapshot: request.WithSnapshot,
 		PartitionIndex: int(request.PartitionIndex), PartitionCount: int(request.PartitionCount),
 	}, func(batch *router.WatchBatch) error {
-		response := &wqkvv1.WatchResponse{Changes: make([]*wqkvv1.Change, len(batch.Changes)), Cursor: batch.Cursor, InSnapshot: batch.InSnapshot}
-		for index := range batch.Changes {
-			response.Changes[index] = convertChange(&batch.Changes[index])
+		if err := from.checkKeys(grant.Watch, request.Prefix); err != nil { // a stream outlives many reloads
+			return err
 		}
-		return send(response)
+		return send(&wqkvv1.WatchResponse{Changes: convertChanges(batch.Changes), Cursor: batch.Cursor, InSnapshot: batch.InSnapshot})
 	})
 	switch _, isRouterError := errors.AsType[*router.Error](err); {
-	case !isRouterError:
+	case !isRouterError, connect.CodeOf(err) == connect.CodePermissionDenied:
 		return err
 	case errors.Is(context.Cause(ctx), errDraining):
 		return ConvertRouterError(&router.Error{Status: command.StatusUnavailable, Message: errDraining.Error()})

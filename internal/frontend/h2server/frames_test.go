@@ -1,6 +1,7 @@
 package h2server
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"io"
@@ -133,11 +134,16 @@ func TestStreamsAndResetCallsAreBounded(t *testing.T) {
 	for limit, isReset := range map[uint32]bool{maxStreams: false, maxHandlers: true} {
 		server := startServer(t, time.Minute)
 		c := server.dialFrames(t)
+		// One system call for each frame can exceed the socket's deadline on a loaded machine.
+		socketFramer, output := c.Framer, bufio.NewWriter(c.socket)
+		c.Framer = http2.NewFramer(output, nil)
 		for index := range limit + 1 {
 			if c.sendCall(2*index+1, "/unary/Defer"); isReset {
 				requireNoError(t, c.WriteRSTStream(2*index+1, http2.ErrCodeCancel))
 			}
 		}
+		requireNoError(t, output.Flush())
+		c.Framer = socketFramer
 		c.expectReset(2*limit+1, http2.ErrCodeRefusedStream)
 		(<-server.pendingCalls).Reply(wrapperspb.Bytes(nil))
 		c.sendCall(2*limit+3, "/unary/Echo")

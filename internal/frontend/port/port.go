@@ -123,6 +123,8 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	// No response is compressed, but connect would declare gzip. That crashes the health check of grpcio 1.51.
 	delete(request.Header, "Grpc-Accept-Encoding")
+	request, cancel := surviveHalfClose(request)
+	defer cancel()
 	s.config.Handler.ServeHTTP(writer, request)
 }
 

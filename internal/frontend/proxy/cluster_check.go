@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -19,8 +18,8 @@ const (
 	answerPollInterval = 100 * time.Millisecond
 	// checkTimeout exceeds a read through nodes that all delay their messages by 800 ms.
 	checkTimeout = 4 * time.Second
-	// checkKeyCount keys lie on different shards, so that one stopped shard does not fail a check.
-	checkKeyCount = 4
+	// probeCount probes go to different shards, so that one stopped shard does not fail a check.
+	probeCount = 4
 )
 
 // isPermanent reports an error that only other settings can end.
@@ -29,20 +28,27 @@ func isPermanent(err error) bool {
 	return isFailure && (failure.Status == command.StatusInvalid || failure.Status == command.StatusDenied || transport.FindCertificateAlert(failure.Cause) != nil)
 }
 
-// checkCluster reads random keys, and is ready if any shard answers. A node's overload is an answer: it is the same for every proxy.
+// probeRandomShard reads no key, because the grants of the proxy's certificate may allow none.
+func (p *proxy) probeRandomShard(ctx context.Context) error {
+	clusterMap, err := p.router.LoadMap(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = p.router.DoOnShard(ctx, clusterMap.FindShard(rand.Uint64()), command.BuildProbe())
+	return err
+}
+
+// checkCluster probes random shards, and is ready if any shard answers. A node's overload is an answer: it is the same for every proxy.
 // The proxy's own limit can refuse the reads, so the answers to its callers count too.
 func (p *proxy) checkCluster(ctx context.Context) (err error) {
 	checkCtx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	answerCount, readErrors := p.router.CountAnswers(), make(chan error, checkKeyCount)
-	for range checkKeyCount {
-		go func() {
-			_, err := p.router.Do(checkCtx, &command.Command{Kind: command.Get, Key: fmt.Appendf(nil, "wqkv/probe/%x", rand.Uint64())})
-			readErrors <- err
-		}()
+	answerCount, readErrors := p.router.CountAnswers(), make(chan error, probeCount)
+	for range probeCount {
+		go func() { readErrors <- p.probeRandomShard(checkCtx) }()
 	}
 	isRefused := false
-	for range checkKeyCount {
+	for range probeCount {
 		err = <-readErrors
 		failure, isFailure := errors.AsType[*router.Error](err)
 		if isRefused = isRefused || isFailure && failure.Status == command.StatusExhausted; p.router.CountAnswers() != answerCount {

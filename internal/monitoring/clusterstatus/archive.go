@@ -109,6 +109,14 @@ func FormatTimeUntilFull(node *wqkvv1.NodeSummary) string {
 	return fmt.Sprintf("%.0f days", days)
 }
 
+// DescribeContent returns the kind of a file's records, which decides what its loss refuses.
+func DescribeContent(file *wqkvv1.UnavailableFile) string {
+	if file.IsHistory {
+		return "history"
+	}
+	return "outcomes"
+}
+
 // FormatLastWrite returns the end of the period whose writes a file may have.
 func FormatLastWrite(file *wqkvv1.UnavailableFile) string {
 	return time.UnixMilli(file.LastUnixMs).UTC().Format(time.DateTime)

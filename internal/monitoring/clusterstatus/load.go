@@ -22,6 +22,7 @@ func sumLoads(nodes []*wqkvv1.NodeSummary) *wqkvv1.Load {
 	for _, node := range nodes {
 		sum.WindowSeconds = max(sum.WindowSeconds, node.Load.GetWindowSeconds())
 		sum.FailuresPerSecond += node.Load.GetFailuresPerSecond()
+		sum.RefusedWritesPerSecond += node.Load.GetRefusedWritesPerSecond()
 		addRequestLoad(sum.Reads, node.Load.GetReads())
 		addRequestLoad(sum.Writes, node.Load.GetWrites())
 	}
@@ -68,6 +69,41 @@ func DescribeLatency(load *wqkvv1.RequestLoad) string {
 		return fmt.Sprintf("mean %.1f ms, p99 over %g ms", load.MeanMs, bucket.MinMs)
 	}
 	return fmt.Sprintf("mean %.1f ms, p99 %g to %g ms", load.MeanMs, bucket.MinMs, bucket.MaxMs)
+}
+
+// SumWriteAttempts returns the writes per second, the refused ones included.
+func SumWriteAttempts(load *wqkvv1.Load) float64 {
+	return load.GetWrites().GetPerSecond() + load.GetRefusedWritesPerSecond()
+}
+
+// DescribeWrites is DescribeLatency with the refused writes, which have no latency.
+func DescribeWrites(load *wqkvv1.Load) string {
+	switch refused := load.GetRefusedWritesPerSecond(); {
+	case refused == 0:
+		return DescribeLatency(load.GetWrites())
+	case load.GetWrites().GetPerSecond() == 0:
+		return "all refused"
+	default:
+		return fmt.Sprintf("%.1f/s refused; the others %s", refused, DescribeLatency(load.GetWrites()))
+	}
+}
+
+// DescribeWriteRefusal says why shards that serve refuse writes, or returns "".
+func DescribeWriteRefusal(status *wqkvv1.ClusterStatus) string {
+	switch {
+	case status.ReadOnly:
+		return "Writes are refused: the cluster refuses new writes until `wqkv settings set read_only=false`."
+	case len(status.ShardsRefusingData) > 0:
+		return fmt.Sprintf("Writes are refused: %d shards take no new data.", len(status.ShardsRefusingData))
+	case 2*status.Load.GetRefusedWritesPerSecond() > SumWriteAttempts(status.Load):
+		return fmt.Sprintf("Writes are refused: most of those in the last %.0f s met a limit of load, memory or disk.", status.Load.WindowSeconds)
+	}
+	return ""
+}
+
+// ListWarnings returns what needs attention besides faulty nodes, stopped shards and DescribeWriteRefusal.
+func ListWarnings(status *wqkvv1.ClusterStatus) []string {
+	return slices.Concat(ListNetworkWarnings(status), ListLoadWarnings(status), ListStorageWarnings(status))
 }
 
 // ListLoadWarnings reports what no health verdict does: a verdict compares nodes, and so misses equal slowness everywhere.

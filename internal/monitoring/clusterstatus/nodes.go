@@ -97,7 +97,7 @@ func summarizeNode(report Report, verdicts []*wqkvv1.PeerHealth) *wqkvv1.NodeSum
 			summary.FaultySeconds = findMedian(faulty, (*wqkvv1.PeerHealth).GetFaultySeconds).FaultySeconds
 		}
 		if median.Probation {
-			summary.Cause = "on probation"
+			summary.Cause = cmp.Or(median.Cause, "on probation")
 			summary.ProbationSeconds = findMedian(verdicts, (*wqkvv1.PeerHealth).GetProbationSeconds).ProbationSeconds
 			// The peers also wait for the node's own probation.
 			for _, own := range status.GetPeers() {
@@ -114,7 +114,8 @@ func summarizeNode(report Report, verdicts []*wqkvv1.PeerHealth) *wqkvv1.NodeSum
 			summary.Health, summary.Cause = Unknown, ""
 		}
 	}
-	// The latencies of a node that is down predate its fault.
+	// The latencies in a verdict of down predate the fault.
+	verdicts = slices.DeleteFunc(verdicts, func(verdict *wqkvv1.PeerHealth) bool { return verdict.Health == Down })
 	if len(verdicts) > 0 && summary.Health != Down && summary.Health != Unknown {
 		summary.RoundTripMs = findMedian(verdicts, (*wqkvv1.PeerHealth).GetRoundTripMs).RoundTripMs
 		summary.FlushMs = findMedian(verdicts, (*wqkvv1.PeerHealth).GetFlushMs).FlushMs
@@ -131,7 +132,12 @@ func findMedian[Key cmp.Ordered](verdicts []*wqkvv1.PeerHealth, getKey func(*wqk
 // DescribeNode returns the notes on a node for operators, or "" if there are none.
 func DescribeNode(node *wqkvv1.NodeSummary) string {
 	notes := []string{describeCause(node), node.DiskError, node.ResourceLimit, node.StatusError}
-	if node.State != placement.Active.String() {
+	if len(node.UnheardPeers) > 0 {
+		notes = append(notes, "hears nothing from "+joinNames(node.UnheardPeers))
+	}
+	if node.IsDrained {
+		notes = slices.Insert(notes, 0, "drained")
+	} else if node.State != placement.Active.String() {
 		notes = slices.Insert(notes, 0, node.State)
 	}
 	notes = slices.Concat(notes, describeSuppressions(node), describeRecovery(node), describeDisk(node), []string{node.HaltReason})

@@ -16,7 +16,7 @@ func (v *View) Summarize(includeShards bool) *wqkvv1.ClusterStatus {
 	summary := &wqkvv1.ClusterStatus{
 		ClusterName: v.clusterMap.ClusterName, ClusterId: v.clusterMap.ClusterID, MapVersion: v.clusterMap.Version, Nodes: v.summarizeNodes(),
 		ProtocolVersion: uint32(v.clusterMap.ProtocolVersion), ApiVersion: uint32(v.clusterMap.GetAPIVersion()), OldForms: v.sumOldForms(),
-		ReadOnly: v.clusterMap.IsReadOnly,
+		ReadOnly: v.clusterMap.IsReadOnly, HasCriticalZones: true,
 	}
 	summary.Load, summary.Events = sumLoads(summary.Nodes), v.mergeEvents()
 	nodes := indexNodes(summary.Nodes)
@@ -50,11 +50,16 @@ func (v *View) Summarize(includeShards bool) *wqkvv1.ClusterStatus {
 			summary.Shards = append(summary.Shards, status)
 		}
 	}
+	v.addConnectivity(summary, nodes)
+	v.addHotKeys(summary)
 	summary.BlockedMoves = v.mergeBlockedMoves(summary.ShardsMoving)
+	summary.CriticalZones = v.mergeCriticalZones(nodes)
 	summary.UnavailableFiles = v.mergeUnavailableFiles()
 	summary.AllShardsServing = len(summary.ShardsNotServing) == 0
 	for index, report := range v.reports {
-		if node := summary.Nodes[index]; report.Error == nil {
+		node := summary.Nodes[index]
+		node.IsDrained = report.Node.State == placement.Draining && node.ReplicaCount == 0 && len(summary.ShardsUnknown) == 0
+		if report.Error == nil {
 			node.MissingCount = node.ReplicaCount - min(report.Status.ReplicaCount, node.ReplicaCount)
 		}
 	}

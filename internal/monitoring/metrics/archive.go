@@ -20,10 +20,10 @@ func (s *NodeState) collectArchive(e emitter) {
 		refusingCount += convertBool(shard.ResourceLimit != "")
 	}
 	e.emitGauge("archive_files", "Archive files that this node's replicas should have.", float64(total.FileCount))
-	e.emitGauge("archive_bytes", "Size of those files.", float64(total.FileBytes))
-	e.emitGauge("archive_history_bytes", "The part of that size that has history.", float64(total.HistoryBytes))
+	e.emitGauge("archive_bytes", "Size of the archive files that this node's replicas should have.", float64(total.FileBytes))
+	e.emitGauge("archive_history_bytes", "The part of wqkv_archive_bytes that is history.", float64(total.HistoryBytes))
 	e.emitGauge("archive_missing_files", "Archive files of which this node has no intact copy yet.", float64(total.MissingCount))
-	e.emitGauge("archive_missing_bytes", "Size of those files.", float64(total.MissingBytes))
+	e.emitGauge("archive_missing_bytes", "Size of the archive files of which this node has no intact copy yet.", float64(total.MissingBytes))
 	e.emitGauge("archive_unavailable_files", "Missing files that no node within reach could provide; at most 100 per replica.", unavailableCount)
 	e.emitCounter("archive_repairs_total", "Damaged or removed archive files that this node has replaced from peers.", s.ArchiveRepairCount)
 	e.emitGauge("archive_tail_bytes", "Outcomes and changes in memory that are not in an archive file yet.", float64(total.TailBytes))
@@ -43,5 +43,5 @@ func (s *NodeState) collectArchive(e emitter) {
 
 	e.emitGauge("disk_room_bytes", "Disk space that the node can use before it refuses new data.", float64(s.Forecast.RoomBytes))
 	e.emitGauge("disk_growth_bytes_per_day", "Growth of this node's replicas in the last day, or since its start.", s.Forecast.GrowthBytesPerDay)
-	e.emitGauge("disk_seconds_until_full", "Time in which that growth uses up that room; +Inf without growth.", s.Forecast.ComputeDaysUntilFull()*secondsPerDay)
+	e.emitGauge("disk_seconds_until_full", "Time in which wqkv_disk_growth_bytes_per_day uses up wqkv_disk_room_bytes; +Inf without growth.", s.Forecast.ComputeDaysUntilFull()*secondsPerDay)
 }

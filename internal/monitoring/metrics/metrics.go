@@ -17,20 +17,23 @@ import (
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/daemon/node"
+	"bunting.example/wqkv/internal/network/grant"
 	"bunting.example/wqkv/internal/network/security"
 )
 
 // NodeState is the state of a node at one scrape.
 type NodeState struct {
-	Self                quorum.NodeID
-	ClusterName, Zone   string
-	GetNodeName         func(quorum.NodeID) string
-	Status              engine.Status
-	Traffic             node.Traffic
-	Measurements        node.Measurements
-	MapVersion          uint64
-	ShardCount          int
-	BelowMarginCount    int
+	Self              quorum.NodeID
+	ClusterName, Zone string
+	GetNodeName       func(quorum.NodeID) string
+	Status            engine.Status
+	Traffic           node.Traffic
+	Measurements      node.Measurements
+	MapVersion        uint64
+	ShardCount        int
+	BelowMarginCount  int
+	// CriticalZoneCounts has, for the zone of each peer, the led shards that its loss would stop.
+	CriticalZoneCounts  map[string]int
 	MemoryLimitBytes    int64
 	FreeDiskBytes       int64
 	Forecast            node.DiskForecast
@@ -42,6 +45,7 @@ type NodeState struct {
 	DroppedLogLineCount uint64
 	CertificateNotAfter time.Time                 // zero without TLS
 	Connections         *security.ConnectionStats // nil without TLS
+	Grants              grant.Stats
 
 	BinaryVersion string
 	// ProtocolVersion is the cluster's, and MaxProtocolVersion the node's.

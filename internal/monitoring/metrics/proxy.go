@@ -64,6 +64,6 @@ func (e emitter) collectPort(isReady bool, buffers bufferlimit.Stats, droppedLog
 	e.emitCounter("dropped_log_lines_total", "Log lines lost because stderr was blocked or closed.", droppedLogLineCount)
 	e.emitGauge("ready", "1 if /readyz succeeds.", convertBool(isReady))
 	e.emitGauge("caller_buffer_bytes", "Memory that waits for gRPC and JSON callers to send or read.", float64(buffers.UsedBytes))
-	e.emitCounter("caller_buffer_refusals_total", "Requests and responses dropped at the limit of that memory.", buffers.RefusalCount)
-	e.emitCounter("caller_buffer_evictions_total", "Connections closed at the limit of that memory.", buffers.EvictionCount)
+	e.emitCounter("caller_buffer_refusals_total", "Requests and responses dropped at the memory limit of the callers' buffers.", buffers.RefusalCount)
+	e.emitCounter("caller_buffer_evictions_total", "Connections closed at the memory limit of the callers' buffers.", buffers.EvictionCount)
 }

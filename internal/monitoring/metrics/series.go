@@ -53,6 +53,9 @@ func (s *NodeState) collectShards(e emitter) {
 	e.emitGauge("leaders", "Shards that this node leads.", leaders)
 	e.emitGauge("shards_serving", "Shards that this node leads and that reach a write quorum.", serving)
 	e.emitGauge("shards_below_margin", "Shards that this node leads whose healthy voters are below the failure margin.", float64(s.BelowMarginCount))
+	for zone, count := range s.CriticalZoneCounts {
+		e.emitGauge("shards_needing_zone", "Shards that this node leads and that would lack a write quorum without a zone.", float64(count), "needed_zone", zone)
+	}
 	e.emitGauge("replicas_recovering", "Replicas that have not caught up since they started.", recovering)
 	e.emitGauge("replicas_lost_state", "Replicas whose data was empty, damaged, copied or rolled back.", lostState)
 	e.emitGauge("keys", "Keys in this node's replicas.", keys)
@@ -119,5 +122,8 @@ func (s *NodeState) collectConnections(e emitter) {
 	e.emitGauge("client_connections_limit", "Value of --max-client-connections.", float64(s.Connections.MaxClientCount))
 	e.emitCounter("connection_refusals_total", "Refusals at the client connection limit, and evictions of unauthenticated connections.", s.Connections.RefusalCount)
 	e.emitGauge("denied_names", "Certificate names on the deny list in use.", float64(s.Connections.DeniedNameCount))
+	e.emitGauge("grants_checksum", "CRC-32 of the grants in use; 0 without --tls-grants.", float64(s.Grants.Checksum))
+	e.emitGauge("grants_invalid", "1 while the file of grants cannot be loaded.", convertBool(s.Grants.IsInvalid))
+	e.emitCounter("grant_denials_total", "Requests that the grants have denied.", s.Grants.DenialCount)
 	e.emitGauge("deny_list_invalid", "1 while the deny list file cannot be loaded.", convertBool(s.Connections.IsDenyListInvalid))
 }

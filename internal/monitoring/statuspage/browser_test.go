@@ -60,7 +60,13 @@ func startBrowser(t *testing.T) context.Context {
 	} else if err != nil {
 		t.Fatal(err)
 	}
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.WindowSize(1280, 900),
+	// A killed browser leaves a directory with a socket in TMPDIR. The path of t.TempDir can be too long for a socket.
+	temporaryDirectory, err := os.MkdirTemp("", "wqkv-browser-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { os.RemoveAll(temporaryDirectory) })
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.WindowSize(1280, 900), chromedp.Env("TMPDIR="+temporaryDirectory),
 		chromedp.Flag("disable-component-update", true), chromedp.WSURLReadTimeout(time.Minute))
 	ctx, cancelTimeout := context.WithTimeout(context.Background(), 3*time.Minute)
 	t.Cleanup(cancelTimeout)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -13,28 +12,6 @@ import (
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/monitoring/clusterstatus"
 )
-
-const clauseSeparator = "; "
-
-// verdictPattern captures the node, the health and the cause in a clause such as "n2 is down (no frames received)".
-var verdictPattern = regexp.MustCompile(`^(\S+) is (down|slow|limited)( \(.*\))?$`)
-
-// RestateCause puts each verdict that no longer holds in the past tense. The cause of an event or a table is recorded
-// at the onset of a fault, when a node whose frames are merely late cannot be told from one that is down.
-func (v *clusterView) RestateCause(cause string) string {
-	clauses := strings.Split(cause, clauseSeparator)
-	for index, clause := range clauses {
-		groups := verdictPattern.FindStringSubmatch(clause)
-		if groups == nil {
-			continue
-		}
-		name, recorded, detail := groups[1], groups[2], groups[3]
-		if current := v.healthByNode[name]; current != recorded && current != "" && current != clusterstatus.Unknown {
-			clauses[index] = fmt.Sprintf("%s was %s%s, and is %s now", name, strings.Replace(recorded, clusterstatus.Down, "unresponsive", 1), detail, current)
-		}
-	}
-	return strings.Join(clauses, clauseSeparator)
-}
 
 // voteGap describes the shards that are assigned to one node.
 type voteGap struct {
@@ -62,7 +39,7 @@ func collectVoteGaps(shards []*wqkvv1.ShardStatus) map[string]*voteGap {
 				continue
 			}
 			gap.withoutVoteCount++
-			for clause := range strings.SplitSeq(shard.Reason, clauseSeparator) {
+			for clause := range strings.SplitSeq(shard.Reason, clusterstatus.ClauseSeparator) {
 				if shard.Manual || strings.HasPrefix(clause, name+" ") {
 					gap.countByCause[clause]++
 				}

@@ -2,14 +2,17 @@ package statuspage
 
 import (
 	"context"
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/base/timeutil"
 )
 
 func findShardByLength(key string) (uint32, error) { return uint32(len(key)), nil }
@@ -59,6 +62,8 @@ func TestPageContent(t *testing.T) {
 		"events of a key": {renderPage("key=ab", buildIncident()),
 			[]string{"event of shard 2", "node faulty", "1 more events list only"}, []string{"event of shard 3", "event of many", "white space"}},
 		"spaces around a key": {renderPage("key=+ab+", buildIncident()), []string{"&#34; ab &#34;</span> belongs to shard 4", "white space"}, nil},
+		"invalid shard":       {renderPage("shard=80", buildIncident()), []string{"expected 0 to 79"}, nil},
+		"read-only cluster":   {renderPage("", &wqkvv1.ClusterStatus{ReadOnly: true}), []string{`"banner" class="down">Writes are refused`}, nil},
 		"finished takeover":   {renderPage("", buildOutage(4), buildOutage()), []string{"All 56 shards are serving"}, []string{`"banner" class="down"`}},
 		"another takeover":    {renderPage("", buildOutage(4), buildOutage(5)), []string{"changing their leader: 1 of 56"}, []string{`class="down"`, "badge down"}},
 		"outage":              {renderPage("", buildOutage(4), buildOutage(4, 5)), []string{`"banner" class="down">Shards not serving: 2`, "badge down"}, nil},
@@ -112,4 +117,54 @@ func TestIncidentInBrowser(t *testing.T) {
 	server.Close()
 	runActions(chromedp.WaitVisible(chromedp.CSS(".stale")))
 	checkPage(browser, t, "stale", map[string]string{`[banner.className, banner.innerText.includes("out of date")]`: "down,true"})
+}
+
+func TestRefreshKeepsFocusAndSelectionAndNoticesPausedNode(t *testing.T) {
+	browser := startBrowser(t)
+	var keyCount atomic.Uint64
+	var isPaused atomic.Bool
+	page := NewHandler("n1", func(context.Context) (*wqkvv1.ClusterStatus, ShardFinder, error) {
+		status := buildIncident()
+		status.KeyCount = keyCount.Load()
+		status.HotKeys = []*wqkvv1.RequestRate{{Key: markupText, Shard: 3, WritesPerSecond: 1200}}
+		status.HotShards = []*wqkvv1.RequestRate{{Shard: 3, WritesPerSecond: 1300}}
+		return status, findShardByLength, nil
+	})
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// Only the probe is held, so that the timeout of a refresh cannot be what raises the notice.
+		if isPaused.Load() && request.Method == http.MethodHead {
+			<-request.Context().Done()
+		}
+		page.ServeHTTP(writer, request)
+	}))
+	defer server.Close()
+	defer server.CloseClientConnections()
+	waitForExpression := func(expression string) {
+		t.Helper()
+		for {
+			isTrue, err := chromedp.Run(browser, chromedp.Evaluate[bool]("Boolean(("+expression+"))"))
+			if isTrue {
+				return
+			}
+			if !timeutil.Sleep(browser, 50*time.Millisecond) {
+				t.Fatalf("%s stayed false, with error %v", expression, err)
+			}
+		}
+	}
+	if _, err := chromedp.Run(browser, chromedp.Navigate(server.URL)); err != nil {
+		t.Fatal(err)
+	}
+	waitForExpression(`nodes.querySelector("a").focus(), getSelection().selectAllChildren(nodes.rows[3].cells[0]), true`)
+	keyCount.Store(7)
+	waitForExpression(`document.getElementById("keys").innerText == "7"`)
+	checkPage(browser, t, "refreshed", map[string]string{
+		`[document.activeElement.innerText, getSelection()]`: "n1,n3", `document.images.length`: "0",
+		`[...document.getElementById("hot-keys").rows[1].cells].map(cell => cell.innerText)`: markupText + ",3,0,1,200,0",
+	})
+	waitForExpression(`document.querySelector("#hot-shards a").click(), true`)
+	waitForExpression(`document.querySelector("h2")?.innerText == "Shard 3 is on these nodes"`)
+	isPaused.Store(true)
+	waitForExpression(`banner.className == "down" && banner.innerText.includes("out of date")`)
+	isPaused.Store(false)
+	waitForExpression(`banner.className == "slow" && !document.querySelector(".stale")`)
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/monitoring/clusterstatus"
 )
 
@@ -32,13 +33,21 @@ var (
 		"getScript":          func() template.JS { return template.JS(scriptSource) },
 		"describeLatency":    clusterstatus.DescribeLatency,
 		"describeEventScope": clusterstatus.DescribeEventScope,
-		"formatVersion":      clusterstatus.FormatVersion,
-		"formatKey":          formatKey,
-		"hasOuterSpace":      hasOuterSpace,
-		"formatRate":         formatRate,
-		"formatLatency":      formatLatency,
-		"formatBytes":        humanize.IBytes, "formatArchiveSize": clusterstatus.FormatArchiveSize,
-		"formatTimeUntilFull": clusterstatus.FormatTimeUntilFull, "formatLastWrite": clusterstatus.FormatLastWrite,
+		"describeZoneLoss":   clusterstatus.DescribeZoneLoss,
+		"describeWrites":     clusterstatus.DescribeWrites,
+		"sumWriteAttempts":   clusterstatus.SumWriteAttempts,
+		"formatHealth":       clusterstatus.FormatHealth,
+		"getTableCountPrefix": func(status *wqkvv1.ClusterStatus) string {
+			return formatPrefix(clusterstatus.GetTableCountPrefix(status))
+		},
+		"getRatePrefix": func(status *wqkvv1.ClusterStatus) string { return formatPrefix(clusterstatus.GetRatePrefix(status)) },
+		"formatVersion": clusterstatus.FormatVersion,
+		"formatKey":     formatKey,
+		"hasOuterSpace": hasOuterSpace,
+		"formatRate":    formatRate,
+		"formatLatency": formatLatency,
+		"formatBytes":   humanize.IBytes, "formatArchiveSize": clusterstatus.FormatArchiveSize,
+		"formatTimeUntilFull": clusterstatus.FormatTimeUntilFull, "formatLastWrite": clusterstatus.FormatLastWrite, "describeContent": clusterstatus.DescribeContent,
 		"formatLeaderCount": clusterstatus.FormatLeaderCount,
 		"formatCount":       func(count uint64) string { return humanize.Comma(int64(count)) },
 	}).Parse(pageSource))
@@ -56,25 +65,29 @@ func hashSource(source string) string {
 type pageData struct {
 	ServedBy, Time string
 	IsPaused       bool
-	// Node and Key are the query parameters.
-	Node, Key string
-	Cluster   *clusterView
-	Error     error
+	// Node, Key and Shard are the query parameters.
+	Node, Key, Shard string
+	Cluster          *clusterView
+	Error            error
 }
 
 // ShardFinder returns the shard of a key, or an error if the key is invalid.
 type ShardFinder func(key string) (uint32, error)
 
-// NewHandler serves the result of getStatus. The query parameters node and key
-// restrict the page to a node or to a key's shard, and paused stops the periodic refresh.
+// NewHandler serves the result of getStatus. The query parameters node, key and shard restrict the page
+// to a node or a shard, and paused stops the periodic refresh. A HEAD request only shows that the process answers.
 func NewHandler(servedBy string, getStatus StatusGetter) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodHead {
+			writer.Header().Set("Cache-Control", "no-store")
+			return
+		}
 		query, statusCode := request.URL.Query(), http.StatusOK
 		observed, err := observeCluster(request.Context(), getStatus)
 		now := time.Now().UTC()
-		data := pageData{ServedBy: servedBy, Time: now.Format("15:04:05 UTC"), IsPaused: query.Has("paused"), Node: query.Get("node"), Key: query.Get("key"), Error: err}
+		data := pageData{ServedBy: servedBy, Time: now.Format("15:04:05 UTC"), IsPaused: query.Has("paused"), Node: query.Get("node"), Key: query.Get("key"), Shard: query.Get("shard"), Error: err}
 		if err == nil {
-			data.Cluster = buildView(observed, now, parseSelection(observed.status, data.Node, data.Key, observed.findShard))
+			data.Cluster = buildView(observed, now, parseSelection(observed.status, data.Node, data.Key, data.Shard, observed.findShard))
 		} else {
 			statusCode = http.StatusServiceUnavailable
 		}
@@ -92,6 +105,8 @@ func NewHandler(servedBy string, getStatus StatusGetter) http.Handler {
 		_, _ = page.WriteTo(writer) // It fails only if the caller has disconnected.
 	})
 }
+
+func formatPrefix(prefix string) string { return strings.Replace(prefix, ">=", "≥ ", 1) }
 
 func hasOuterSpace(key string) bool { return strings.TrimSpace(key) != key }
 

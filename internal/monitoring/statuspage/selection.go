@@ -3,12 +3,13 @@ package statuspage
 import (
 	"fmt"
 	"slices"
+	"strconv"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/monitoring/clusterstatus"
 )
 
-// selection restricts the page to one node, or to the shard of a key. The zero value selects the whole cluster.
+// selection restricts the page to one node, or to one shard. The zero value selects the whole cluster.
 type selection struct {
 	Node  *wqkvv1.NodeSummary
 	Shard *wqkvv1.ShardStatus
@@ -16,8 +17,14 @@ type selection struct {
 	Error error
 }
 
-func parseSelection(status *wqkvv1.ClusterStatus, nodeName, key string, findShard ShardFinder) selection {
+func parseSelection(status *wqkvv1.ClusterStatus, nodeName, key, shardText string, findShard ShardFinder) selection {
 	switch {
+	case shardText != "":
+		shard, err := strconv.ParseUint(shardText, 10, 32)
+		if err != nil || shard >= uint64(len(status.Shards)) {
+			return selection{Error: fmt.Errorf("shard is %.32q, expected 0 to %d", shardText, len(status.Shards)-1)}
+		}
+		return selection{Shard: status.Shards[shard]}
 	case key != "":
 		shard, err := findShard(key)
 		if err != nil {

@@ -65,12 +65,14 @@ func limitList[T any](items []T, limit int) limitedList[T] {
 
 type clusterView struct {
 	*wqkvv1.ClusterStatus
+	clusterstatus.Tenses
+	// CountByHealth counts the results of FormatHealth.
 	CountByHealth map[string]int
 	MaxVotes      uint32
-	// Severity is that of the banner, which also shows FaultyNodes and Warnings.
-	Severity          severity
-	FaultyNodes       string
-	Warnings, Caveats []string
+	// Severity is that of the banner, which also shows WriteRefusal, FaultyNodes and Warnings.
+	Severity                  severity
+	WriteRefusal, FaultyNodes string
+	Warnings, Caveats         []string
 	// StoppedShards are the ShardsNotServing that are not merely changing their leader.
 	StoppedShards []uint32
 	// UnknownTableCount counts the shards in view of which no replica answered.
@@ -83,8 +85,6 @@ type clusterView struct {
 	Selected selection
 	// Tables lists the selected shards, or else the shards that are not serving or below their margin.
 	Tables limitedList[*wqkvv1.ShardStatus]
-
-	healthByNode map[string]string
 }
 
 func buildView(observed observation, now time.Time, selected selection) *clusterView {
@@ -93,10 +93,10 @@ func buildView(observed observation, now time.Time, selected selection) *cluster
 	view := &clusterView{
 		ClusterStatus: status, CountByHealth: map[string]int{}, MaxVotes: 1, Selected: selected, Events: listEvents(status.Events, now, selected),
 		FaultyNodes: clusterstatus.DescribeFaultyNodes(status), Caveats: clusterstatus.ListCaveats(status),
-		Warnings:      append(clusterstatus.ListLoadWarnings(status), clusterstatus.ListStorageWarnings(status)...),
-		StoppedShards: observed.stoppedShards, healthByNode: map[string]string{},
+		Warnings: clusterstatus.ListWarnings(status), WriteRefusal: clusterstatus.DescribeWriteRefusal(status),
+		StoppedShards: observed.stoppedShards, Tenses: clusterstatus.NewTenses(status),
 	}
-	if len(view.StoppedShards)+len(status.ShardsRefusingData)+len(status.UnavailableFiles) > 0 {
+	if len(view.StoppedShards)+len(status.UnavailableFiles) > 0 || view.WriteRefusal != "" {
 		view.Severity = severityDown
 	} else if len(status.ShardsNotServing)+len(status.ShardsBelowMargin) > 0 || view.FaultyNodes != "" || len(view.Warnings) > 0 {
 		view.Severity = severitySlow
@@ -104,10 +104,7 @@ func buildView(observed observation, now time.Time, selected selection) *cluster
 	var nodes []*nodeView
 	gaps := collectVoteGaps(status.Shards)
 	for _, summary := range status.Nodes {
-		view.healthByNode[summary.Name] = summary.Health
-	}
-	for _, summary := range status.Nodes {
-		view.CountByHealth[summary.Health]++
+		view.CountByHealth[clusterstatus.FormatHealth(summary)]++
 		view.MaxVotes = max(view.MaxVotes, summary.Votes)
 		if selected.includesNode(summary.Name) {
 			nodes = append(nodes, buildNodeView(summary, view.explainMissingVotes(summary, gaps[summary.Name]), now))
@@ -137,6 +134,11 @@ func buildView(observed observation, now time.Time, selected selection) *cluster
 // IsUnknown reports whether the shard may serve among the nodes that did not answer.
 func (v *clusterView) IsUnknown(shard uint32) bool { return containsShard(v.ShardsUnknown, shard) }
 
+// CountKnownNotServing omits the shards in an unknown state.
+func (v *clusterView) CountKnownNotServing() int {
+	return len(v.ShardsNotServing) - len(v.ShardsUnknown)
+}
+
 // IsStopped reports whether the shard is one of StoppedShards.
 func (v *clusterView) IsStopped(shard uint32) bool { return containsShard(v.StoppedShards, shard) }
 
@@ -147,16 +149,16 @@ func filterShards(shards []*wqkvv1.ShardStatus, isKept func(*wqkvv1.ShardStatus)
 func buildNodeView(summary *wqkvv1.NodeSummary, voteNote string, now time.Time) *nodeView {
 	node := &nodeView{NodeSummary: summary, Notes: clusterstatus.DescribeNode(summary)}
 	if voteNote != "" {
-		node.Notes = strings.TrimSuffix(voteNote+clauseSeparator+node.Notes, clauseSeparator)
+		node.Notes = strings.TrimSuffix(voteNote+clusterstatus.ClauseSeparator+node.Notes, clusterstatus.ClauseSeparator)
 	}
-	node.RequestsPerSecond = summary.Load.GetReads().GetPerSecond() + summary.Load.GetWrites().GetPerSecond()
+	node.RequestsPerSecond = summary.Load.GetReads().GetPerSecond() + clusterstatus.SumWriteAttempts(summary.Load)
 	if summary.FaultySeconds > 0 {
 		node.FaultStart = new(describeMoment(now.Add(-time.Duration(summary.FaultySeconds*float64(time.Second))), now))
 	}
 	switch {
 	case summary.Health == clusterstatus.Down:
 		node.Severity = severityDown
-	case summary.Health != clusterstatus.Healthy:
+	case summary.Health != clusterstatus.Healthy, len(summary.UnheardPeers) > 0:
 		node.Severity = severitySlow
 	case node.Notes != "":
 		node.Severity = severityNotice
@@ -184,7 +186,7 @@ func groupByReason(shards []*wqkvv1.ShardStatus) []*reasonGroup {
 		if shard.Epoch <= 1 {
 			continue
 		}
-		key, _, _ := strings.Cut(shard.Reason, clauseSeparator)
+		key, _, _ := strings.Cut(shard.Reason, clusterstatus.ClauseSeparator)
 		if groupsByKey[key] == nil {
 			groupsByKey[key] = &reasonGroup{Cause: key, Example: shard}
 			groups = append(groups, groupsByKey[key])

@@ -9,17 +9,21 @@
 package identity
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
+
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
-// ClusterHeader and NodeHeader name the intended node in a request, and the answering one in a response.
+// These headers name the intended node in a request, and the answering one in a response.
 const (
 	ClusterHeader = "Wqkv-Cluster-Id"
 	NodeHeader    = "Wqkv-Node"
+	NodeIDHeader  = "Wqkv-Node-Id"
 )
 
 // ErrMismatch reports that an address is served by another node than the intended one.
@@ -44,6 +48,8 @@ func ParseClusterID(text string) (ClusterID, error) {
 type Identity struct {
 	ClusterID ClusterID
 	NodeName  string
+	// NodeID tells a node from a removed one of the same name. Protocol version 4 has no such pairs, and omits it.
+	NodeID quorum.NodeID
 }
 
 func (i Identity) String() string {
@@ -64,6 +70,9 @@ func (i Identity) SetHeader(header http.Header) http.Header {
 	if i.NodeName != "" {
 		header.Set(NodeHeader, i.NodeName)
 	}
+	if i.NodeID != 0 {
+		header.Set(NodeIDHeader, strconv.FormatUint(uint64(i.NodeID), 16))
+	}
 	return header
 }
 
@@ -73,7 +82,11 @@ func ParseHeader(header http.Header) (Identity, error) {
 	if err != nil {
 		return Identity{}, fmt.Errorf("header %s: %w", ClusterHeader, err)
 	}
-	return Identity{id, header.Get(NodeHeader)}, nil
+	nodeID, err := strconv.ParseUint(cmp.Or(header.Get(NodeIDHeader), "0"), 16, 64)
+	if err != nil {
+		return Identity{}, fmt.Errorf("header %s is %.32q, expected up to 16 hexadecimal digits", NodeIDHeader, header.Get(NodeIDHeader))
+	}
+	return Identity{id, header.Get(NodeHeader), quorum.NodeID(nodeID)}, nil
 }
 
 // CheckMatch returns an ErrMismatch unless actual is the node that i names.
@@ -83,6 +96,8 @@ func (i Identity) CheckMatch(actual Identity) error {
 		return fmt.Errorf("%w: the request is for %s, but it reached a node that is in no cluster yet", ErrMismatch, i)
 	case i.ClusterID != 0 && i.ClusterID != actual.ClusterID, i.NodeName != "" && i.NodeName != actual.NodeName:
 		return fmt.Errorf("%w: the request is for %s, but it reached %s", ErrMismatch, i, actual)
+	case i.NodeID != 0 && actual.NodeID != 0 && i.NodeID != actual.NodeID:
+		return fmt.Errorf("%w: the request is for %s with ID %x, but it reached the one with ID %x; one of them was removed", ErrMismatch, i, i.NodeID, actual.NodeID)
 	}
 	return nil
 }

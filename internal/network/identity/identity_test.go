@@ -42,7 +42,7 @@ func startFakeNode(t *testing.T) *fakeNode {
 		case <-time.After(node.delay):
 		case <-request.Context().Done():
 		}
-		Identity{ClusterID(node.clusterMap.ClusterID), "n1"}.SetHeader(writer.Header())
+		Identity{ClusterID: ClusterID(node.clusterMap.ClusterID), NodeName: "n1"}.SetHeader(writer.Header())
 		if request.URL.Path != transport.SessionPath {
 			_, _ = writer.Write(node.clusterMap.Encode())
 		} else if conn, err := transport.Accept(writer, request, nil); err == nil {

@@ -18,7 +18,7 @@ type Target struct {
 
 // NewTarget returns the target for a node of clusterMap. A node with only an Address selects any member there.
 func NewTarget(clusterMap *placement.Map, node *placement.Node) Target {
-	return Target{Identity{ClusterID(clusterMap.ClusterID), node.Name}, node.Address}
+	return Target{Identity{ClusterID(clusterMap.ClusterID), node.Name, node.ID}, node.Address}
 }
 
 // DialSession opens a client session, on which nothing has been sent if the wrong node answers.

@@ -63,7 +63,9 @@ func (p *Poller) Wake() {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	if p.sockets != nil {
-		_, _ = unix.Write(p.wakeEvent, []byte{1, 0, 0, 0, 0, 0, 0, 0}) // fails only after 2^64 writes
+		increment := uint64(1)
+		// The call is raw because another Poller's goroutine may make it. It never blocks, and fails only after 2^64 writes.
+		_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(p.wakeEvent), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
 	}
 }
 

@@ -39,15 +39,15 @@ func (p *Set) collectEvents(epoll, timeoutMs int) int {
 
 // serveEvents serves the sockets of the first count events.
 func (p *Set) serveEvents(count, deferredReadBytes int) {
+	now := time.Now()
 	for _, event := range p.events[:count] {
 		p.mutex.RLock()
 		socket := p.sockets[event.Fd]
 		p.mutex.RUnlock()
 		if socket != nil {
-			socket.handleEvents(event.Events, deferredReadBytes)
+			socket.handleEvents(event.Events, deferredReadBytes, now)
 		}
 	}
-	now := time.Now()
 	if now.After(p.sweepAt) {
 		p.sweepAt = now.Add(time.Second)
 		for _, socket := range p.listSockets() {

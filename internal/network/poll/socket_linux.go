@@ -19,6 +19,8 @@ const (
 	maxBriefReadBytes = 32 << 10
 	// stallTimeout closes a socket whose other end accepts none of its backlog.
 	stallTimeout = 10 * time.Second
+	// minAckDelay is below the 40 ms for which Linux delays an acknowledgement, by more than a tick of its clock.
+	minAckDelay = 25 * time.Millisecond
 )
 
 // Socket is the lowest layer of a connection. It is a plain TCP connection until it
@@ -40,6 +42,8 @@ type Socket struct {
 	readBudget int
 	backlog    []byte
 	progressAt time.Time
+	// readableAt is when the socket last had data.
+	readableAt time.Time
 }
 
 // WrapConn makes a TCP connection attachable. It must be applied below every other wrapper.
@@ -109,11 +113,11 @@ func (s *Socket) updateEvents() {
 	s.setEvents(events)
 }
 
-func (s *Socket) handleEvents(events uint32, deferredReadBytes int) {
+func (s *Socket) handleEvents(events uint32, deferredReadBytes int, now time.Time) {
 	s.mutex.Lock()
 	if events&unix.EPOLLOUT != 0 {
 		if count := s.writeNow(s.backlog); count > 0 {
-			s.backlog, s.progressAt = s.backlog[count:], time.Now()
+			s.backlog, s.progressAt = s.backlog[count:], now
 		}
 		if len(s.backlog) == 0 {
 			s.backlog = nil
@@ -124,6 +128,7 @@ func (s *Socket) handleEvents(events uint32, deferredReadBytes int) {
 	s.readBudget = 0
 	if events&^unix.EPOLLOUT != 0 {
 		s.readBudget = [...]int{Prompt: maxReadBytesPerWait, Deferred: deferredReadBytes}[s.priority]
+		s.readableAt = now
 	}
 	onReadable := s.onReadable
 	s.mutex.Unlock()
@@ -189,11 +194,22 @@ func (s *Socket) writeNow(data []byte) int {
 	if len(data) == 0 || s.descriptor < 0 {
 		return 0
 	}
+	if time.Since(s.readableAt) > minAckDelay {
+		s.delayAcks()
+	}
 	count, err := s.performIO(unix.SYS_SENDTO, data)
 	if err != 0 && err != unix.EAGAIN {
 		s.closeAttached()
 	}
 	return count
+}
+
+// delayAcks lets the acknowledgement of the next reply wait for the next write. Once a delayed acknowledgement
+// has timed out, Linux sends the following ones at once, each in a packet of its own.
+func (s *Socket) delayAcks() {
+	var isQuick int32
+	// A failure only costs that packet.
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(s.descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0)
 }
 
 // performIO reads or writes through a raw system call, for the reason given at Poller.

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // collector reads an attached connection from the callback of Watch.
@@ -272,4 +274,19 @@ func runEchoUntilClosed(t *testing.T, poller *Poller, marker byte, delay time.Du
 	}
 	workers.Wait()
 	<-closed
+}
+
+func TestRequestOnQuietConnectionDelaysTheAcknowledgementOfItsReply(t *testing.T) {
+	socket, _ := attachPair(t, newPoller(t))
+	requireQuickAck := func(expected int) {
+		t.Helper()
+		actual, err := unix.GetsockoptInt(socket.descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK)
+		requireNoError(t, err)
+		if actual != expected {
+			t.Fatalf("TCP_QUICKACK is %d, expected %d", actual, expected)
+		}
+	}
+	requireQuickAck(1)
+	mustWrite(t, socket, []byte("request"))
+	requireQuickAck(0)
 }

@@ -46,11 +46,14 @@ func appendFrame(dst, payload []byte, checksum uint32) []byte {
 type Recycler struct{ smallUseCount int }
 
 // Recycle returns buffer with length zero, or nil if it has long been mostly unused.
-func (r *Recycler) Recycle(buffer []byte) []byte {
+func (r *Recycler) Recycle(buffer []byte) []byte { return r.RecycleAfter(buffer, shrinkAfterUses) }
+
+// RecycleAfter is Recycle for a buffer whose regular bursts are up to maxSmallUses uses apart.
+func (r *Recycler) RecycleAfter(buffer []byte, maxSmallUses int) []byte {
 	isLarge := cap(buffer) > retainedBufferBytes
 	if isLarge && len(buffer) > cap(buffer)/8 {
 		r.smallUseCount = 0
-	} else if r.smallUseCount++; isLarge && r.smallUseCount >= shrinkAfterUses {
+	} else if r.smallUseCount++; isLarge && r.smallUseCount >= maxSmallUses {
 		// The count stays, so that the other half of a double buffer is freed as well.
 		return nil
 	}

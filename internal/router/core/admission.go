@@ -28,7 +28,7 @@ type laneID uint8
 
 const (
 	laneOrdinary laneID = iota
-	// laneCredit has the credits, which transfers and captures wait for.
+	// laneCredit has the credits and the other steps of payments, which transfers and captures wait for.
 	laneCredit
 	// laneTurn has the callers that wait for a turn, and so for another's write.
 	laneTurn
@@ -41,7 +41,7 @@ const (
 
 func selectLane(request *command.Command) laneID {
 	switch {
-	case request.Kind == command.Credit:
+	case request.Kind == command.Credit || request.Kind.IsPaymentStep():
 		return laneCredit
 	case request.Kind == command.Turn && request.Turn.Step == command.TurnWait:
 		return laneTurn
@@ -51,7 +51,7 @@ func selectLane(request *command.Command) laneID {
 
 // selectLateLane returns the lane of an operation whose permit has expired.
 func selectLateLane(op *operation) laneID {
-	if op.hasTwoCommits || command.PeekKind(op.body).NamesEarlierWrite() {
+	if op.hasTwoCommits || op.kind.NamesEarlierWrite() {
 		return laneLate
 	}
 	return laneSlow
@@ -159,11 +159,11 @@ func (l *lane) getQueueLimit(now time.Duration) int {
 }
 
 // admit reserves weight for a new operation on shardRoute, or returns the cause of its refusal.
-func (r *Core) admit(shardRoute *route, id laneID, flow admission.FlowID, kind command.Kind, weight int, now time.Duration) command.Refusal {
+func (r *Core) admit(shardRoute *route, id laneID, flow admission.FlowID, mayOverfillQueue bool, weight int, now time.Duration) command.Refusal {
 	ownWeight := shardRoute.weight
 	if shardRoute.mustQueue(id, now) {
 		l := &shardRoute.lanes[id]
-		if !kind.IsSettling() && !l.queue.HasShare(flow, l.getQueueLimit(now)) {
+		if !mayOverfillQueue && !l.queue.HasShare(flow, l.getQueueLimit(now)) {
 			l.refusedAt = now
 			return command.RefusalQueueFull
 		}
@@ -226,7 +226,8 @@ func (op *operation) releasePermit() {
 func (op *operation) releaseUnusedPermit(now time.Duration) {
 	switch {
 	case op.permitExpiresAt == 0:
-	case op.getProgress().isInOutage(now) && !op.isAnswerExpected():
+	// An operation with a final status only waits for a former leader, which may be silent until the deadline.
+	case op.hasFinalStatus, op.getProgress().isInOutage(now) && !op.isAnswerExpected():
 		op.releasePermit()
 	case now >= op.permitExpiresAt:
 		op.releasePermit()

@@ -102,10 +102,12 @@ func (c *Connection) ReceiveFrame(frame []byte, now time.Duration) error {
 	c.endWait(now)
 	var response command.SessionResponse
 	var sample latencySample
+	prefetcher := newResponsePrefetcher(r, frame)
 	for reader := codec.NewReader(frame); reader.Len() > 0; {
 		if err := response.Decode(&reader); err != nil {
 			return err
 		}
+		prefetcher.prefetchNext()
 		if err := result.Decode(response.Body); err != nil {
 			return err
 		}

@@ -4,7 +4,6 @@ package core
 // So the copies of large writes share a budget in bytes, which grows with first attempts, with time, and with harmless or useful copies.
 
 import (
-	"sync"
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
@@ -21,29 +20,18 @@ const (
 	maxHarmlessCopyDelay = 40 * time.Millisecond
 )
 
-// copyBudget is a token bucket. The zero copyBudget is full. Its mutex is taken last.
-type copyBudget struct {
-	mutex sync.Mutex
-	// fullAt is when time alone will have refilled the bucket.
-	fullAt time.Duration
-}
+type copyBudget struct{ tokenBucket }
 
 func computeRefillTime(sizeBytes int) time.Duration {
 	return time.Duration(sizeBytes) * time.Second / copyBytesPerSecond
 }
 
 func (b *copyBudget) hasBytes(now time.Duration) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.fullAt-now < computeRefillTime(maxCopyBudgetBytes)
+	return b.getDeficit(now) < computeRefillTime(maxCopyBudgetBytes)
 }
 
 func (b *copyBudget) addBytes(deltaBytes int, now time.Duration) {
-	if deltaBytes != 0 {
-		b.mutex.Lock()
-		defer b.mutex.Unlock()
-		b.fullAt = max(b.fullAt, now) - computeRefillTime(deltaBytes)
-	}
+	b.addTokens(computeRefillTime(deltaBytes), now)
 }
 
 // getCopyBytes returns what one copy of op takes from the budget.
@@ -66,9 +54,12 @@ func (p *partition) sendCopy(op *operation, conn *Connection, role attemptRole, 
 	return isSent
 }
 
-// noteAnsweredCopy refunds a copy twice, so that the budget follows a failover of many shards, or relays of all writes.
+// noteAnsweredCopy refunds a copy twice, so that the budgets follow a failover of many shards, or relays of all writes.
 func (r *Core) noteAnsweredCopy(op *operation, answered *attempt, isUseful bool, now time.Duration) {
 	if answered.role != rolePrimary && (isUseful || now-answered.sentAt <= maxHarmlessCopyDelay) {
 		r.copies.addBytes(2*op.getCopyBytes(), now)
+	}
+	if answered.role != rolePrimary && isUseful {
+		r.extraMessages.addMessages(2, now)
 	}
 }

@@ -60,19 +60,20 @@ type Core struct {
 	turnWaiterCount   atomic.Int64
 	areTicksSuspended atomic.Bool
 
-	sessionMutex sync.Mutex
-	sessions     map[quorum.NodeID]*Session
-	unmonitored  []*Connection // opened since the last tick
-	monitor      connectionMonitor
-	baseline     atomicDuration // read latency of the faster nodes
-	writeMargin  writeMargin
-	nodeReadRate atomic.Int64 // reads per second and connection
+	sessionMutex            sync.Mutex
+	sessions                map[quorum.NodeID]*Session
+	unmonitored             []*Connection // opened since the last tick
+	monitor                 connectionMonitor
+	baseline                atomicDuration // read latency of the faster nodes
+	writeMargin, pingMargin silenceMargin
+	nodeReadRate            atomic.Int64 // reads per second and connection
 
 	// nextProbeAt paces the probes of all searches.
 	nextProbeAt atomicDuration
 
-	copies     copyBudget
-	unknownIDs requestIDSet
+	copies        copyBudget
+	extraMessages messageBudget
+	unknownIDs    requestIDSet
 }
 
 // New returns a Core with no connection.
@@ -91,9 +92,13 @@ func New(config Config, host Host) *Core {
 // Tick drives every timeout, and returns the delay until the next call. Calls must not overlap.
 func (r *Core) Tick(now time.Duration) time.Duration {
 	r.monitor.checkConnections(r, now)
+	operationCount := 0
 	for index := range r.partitions {
-		r.monitor.reads.count += r.partitions[index].advanceDue(now)
+		submitted := r.partitions[index].advanceDue(now)
+		r.monitor.reads.count += submitted.readCount
+		operationCount += submitted.operationCount
 	}
+	r.extraMessages.addOperations(operationCount, now)
 	if rate, isComplete := r.monitor.reads.takeRate(now); isComplete {
 		r.nodeReadRate.Store(rate / int64(max(len(r.monitor.connections), minNodeCount)))
 	}

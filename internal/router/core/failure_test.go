@@ -41,3 +41,22 @@ func TestUnknownWriteAffectsOnlyItsOwnResends(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowRefusalsStayUnavailable(t *testing.T) {
+	const timeout = 2 * time.Second
+	for _, canRelay := range []bool{false, true} {
+		f := newFixture(t)
+		for _, link := range f.links {
+			link.answer = answerWith(command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalNoQuorum, Message: "no quorum"})
+			link.drawLatency = func(request *command.SessionRequest, _ *command.Result) time.Duration {
+				if request.Flags&command.SessionPing != 0 {
+					return link.latency
+				}
+				return 300 * time.Millisecond
+			}
+		}
+		result := f.submitRequest(buildAdd(), Options{Timeout: timeout, CanRelay: canRelay})
+		f.runFor(timeout)
+		f.expectResult(result, command.StatusUnavailable, command.RefusalNoQuorum)
+	}
+}

@@ -97,9 +97,18 @@ func (h *connectionHealth) estimateCost(now time.Duration) time.Duration {
 }
 
 // endWait records that a frame has arrived.
-func (h *connectionHealth) endWait(now time.Duration) {
-	if since := time.Duration(h.awaitingSince.value.Swap(0)); since != 0 && now-since > h.getHedgeDelay() {
-		h.recentStalls.Store(min(h.recentStalls.Load()+now-since, maxRecentStalls))
+func (c *Connection) endWait(now time.Duration) {
+	since := time.Duration(c.awaitingSince.value.Swap(0))
+	if since == 0 {
+		return
+	}
+	wait := now - since
+	if wait > c.getHedgeDelay() {
+		c.recentStalls.Store(min(c.recentStalls.Load()+wait, maxRecentStalls))
+	}
+	// A longer wait is a stall, for which a ping is right at any margin.
+	if wait < c.getHedgeDelay()/2+maxSilenceMargin {
+		c.session.core.pingMargin.addFrame(wait > c.getPingDelay())
 	}
 }
 
@@ -110,7 +119,12 @@ func (h *connectionHealth) decayStalls(elapsed time.Duration) {
 }
 
 func (c *Connection) sendPing(now time.Duration) {
-	if c.pingSentAt.value.CompareAndSwap(0, int64(now)) && !c.enqueue(&command.SessionRequest{ID: pingID, Flags: command.SessionPing}) {
+	if !c.pingSentAt.value.CompareAndSwap(0, int64(now)) {
+		return
+	}
+	if c.enqueue(&command.SessionRequest{ID: pingID, Flags: command.SessionPing}) {
+		c.session.core.extraMessages.spendMessage(c.getHealth() != healthy, now)
+	} else {
 		c.pingSentAt.Store(0)
 	}
 }
@@ -167,9 +181,14 @@ func (c *Connection) updateHealth(now, silence, baseline time.Duration) {
 	}
 
 	awaitingSince := c.awaitingSince.Load()
-	isOverdue := awaitingSince != 0 && now-awaitingSince > computeHedgeDelay(latency)/2
+	isOverdue := awaitingSince != 0 && now-awaitingSince > c.getPingDelay()
 	pingInterval := min(max((now-c.degradedAt.Load())/4, minPingInterval), maxPingInterval)
-	if isOverdue || (next != healthy && now-c.pingAnsweredAt.Load() > pingInterval) {
+	sincePing := now - c.pingAnsweredAt.Load()
+	isDue := isOverdue || next != healthy && sincePing > pingInterval
+	if !isDue || c.pingSentAt.Load() != 0 {
+		return
+	}
+	if sincePing > maxPingInterval || c.session.core.extraMessages.hasMessages(next != healthy, now) {
 		c.sendPing(now)
 	}
 }

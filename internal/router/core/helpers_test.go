@@ -2,6 +2,8 @@ package core
 
 import (
 	"fmt"
+	"slices"
+	"sort"
 	"syscall"
 	"testing"
 	"time"
@@ -22,10 +24,13 @@ const (
 type fakeLink struct {
 	conn    *Connection
 	latency time.Duration
+	// drawLatency, if set, replaces latency. A response may then overtake earlier ones.
+	drawLatency func(request *command.SessionRequest, result *command.Result) time.Duration
 	// answer returns the result of a request other than a ping, or nil to leave it unanswered.
 	answer                  func(request *command.SessionRequest) *command.Result
 	responses               []delayedResponse
 	requestCount, pingCount int
+	hasPendingRequests      bool
 }
 
 type delayedResponse struct {
@@ -33,9 +38,9 @@ type delayedResponse struct {
 	frame []byte
 }
 
-func (*fakeLink) NotePendingRequests()  {}
-func (*fakeLink) CountQueuedBytes() int { return 0 }
-func (*fakeLink) Close()                {}
+func (link *fakeLink) NotePendingRequests() { link.hasPendingRequests = true }
+func (*fakeLink) CountQueuedBytes() int     { return 0 }
+func (*fakeLink) Close()                    {}
 
 // fixture is a Core in virtual time, connected to the members of testShard.
 type fixture struct {
@@ -109,6 +114,10 @@ func (f *fixture) exchangeFrames(link *fakeLink) {
 			f.t.Fatal(err)
 		}
 	}
+	if !link.hasPendingRequests {
+		return
+	}
+	link.hasPendingRequests = false
 	var request command.SessionRequest
 	for reader := codec.NewReader(link.conn.TakeFrame(nil, f.now)); reader.Len() > 0; {
 		if err := request.Decode(&reader); err != nil {
@@ -122,9 +131,18 @@ func (f *fixture) exchangeFrames(link *fakeLink) {
 			result = link.answer(&request)
 		}
 		if result != nil {
-			link.responses = append(link.responses, delayedResponse{f.now + link.latency, command.AppendSessionResponse(nil, request.ID, result)})
+			link.addResponse(&request, result, f.now)
 		}
 	}
+}
+
+func (link *fakeLink) addResponse(request *command.SessionRequest, result *command.Result, now time.Duration) {
+	added, index := delayedResponse{now + link.latency, command.AppendSessionResponse(nil, request.ID, result)}, len(link.responses)
+	if link.drawLatency != nil {
+		added.dueAt = now + link.drawLatency(request, result)
+		index = sort.Search(index, func(later int) bool { return link.responses[later].dueAt > added.dueAt })
+	}
+	link.responses = slices.Insert(link.responses, index, added)
 }
 
 // expectNotFound runs one read to its end and checks its status.

@@ -152,3 +152,22 @@ func TestEveryPermitAndWeightIsReleased(t *testing.T) {
 		}
 	}
 }
+
+// Such a credit waits for its first attempt until its deadline. With a permit, it would block all later credits of a congested shard.
+func TestCreditThatNewLeaderHasRefusedForGoodHoldsNoPermit(t *testing.T) {
+	f := newFixture(t)
+	buildCredit := func() *command.Command {
+		return &command.Command{Kind: command.Credit, Key: []byte("key"), Credit: command.CreditArguments{Amount: 1}}
+	}
+	for _, link := range f.links {
+		link.answer = answerWith(command.Result{Status: command.StatusRedirect, Leader: f.clusterMap.Shards[testShard].Members[1]})
+	}
+	f.links[0].answer = leaveUnanswered
+	f.links[1].answer = answerWith(command.Result{Status: command.StatusExpired, IsCongested: true})
+	for range 50 {
+		f.submitRequest(buildCredit(), Options{Timeout: 10 * time.Second})
+	}
+	f.runFor(100 * time.Millisecond)
+	f.links[1].answer = answerWith(command.Result{})
+	f.expectSuccessWithin(buildCredit(), 3*time.Millisecond)
+}

@@ -64,11 +64,13 @@ type operationState struct {
 	permitExpiresAt     time.Duration
 	startedAt, deadline time.Duration
 	lastSentAt          time.Duration
+	kind                command.Kind
 	isRead, canRelay    bool
 	// isTurn marks a read that only the leader answers well, and waitsForTurn one that the leader may queue.
 	isTurn, waitsForTurn bool
 	isUncertain          bool           // an attempt that is no longer in flight may take effect
 	creditSource         quorum.ShardID // of a credit, or of the read that probes its destination
+	isOverdue            bool           // see Options.IsOverdue
 	hasTwoCommits        bool           // the leader answers only after another shard has committed the credit
 	isOldForm            bool           // every attempt has command.SessionOldForm
 	mayWaitForFiles      bool           // a read whose duration says nothing about its node's other answers
@@ -87,6 +89,8 @@ type operationState struct {
 	hasFinalStatus bool            // finalStatus ends the call once no attempt is in flight
 	message        string          // the latest explanation from a node
 	refusal        command.Refusal // the cause that came with message
+
+	readSharing
 }
 
 // findAttempt returns the index of the attempt in flight on conn, or -1.
@@ -152,6 +156,9 @@ func (p *partition) send(op *operation, conn *Connection, role attemptRole, now 
 	if isPaced {
 		classProgress.nextResendAt = max(classProgress.nextResendAt, now-maxResendCredit) + maxUnavailableBackoff
 	}
+	if role != rolePrimary && op.sendCount > 0 {
+		p.core.extraMessages.spendMessage(op.sendCount > 1, now)
+	}
 	if isLateWrite {
 		op.route.nextWriteResendAt = max(op.route.nextWriteResendAt, now-maxLatePermits*writeResendInterval) + writeResendInterval
 	}
@@ -170,7 +177,7 @@ func (p *partition) advance(op *operation, now time.Duration) {
 	}
 	isSearching := op.needsSearch(now)
 	if isSearching {
-		p.core.advanceSearch(op.route, now)
+		p.core.advanceSearch(op, now)
 	}
 	switch {
 	case op.hasFinalStatus && (op.attemptMask == 0 || op.isRead):
@@ -178,6 +185,9 @@ func (p *partition) advance(op *operation, now time.Duration) {
 		return
 	case now >= op.deadline:
 		p.expire(op, "deadline exceeded")
+		return
+	case op.isSharer:
+		p.active[op.activeIndex].wakeAt = op.deadline
 		return
 	case op.hasFinalStatus: // an attempt in flight may still succeed
 	case op.queuedUntil != 0 && now >= op.queuedUntil:
@@ -201,11 +211,14 @@ func (p *partition) advance(op *operation, now time.Duration) {
 		wakeAt = min(wakeAt, now+searchStepInterval)
 	}
 	op.releaseUnusedPermit(now)
-	p.active[op.activeIndex].wakeAt = min(wakeAt, cmp.Or(op.permitExpiresAt, op.deadline), op.deadline)
+	p.active[op.activeIndex].wakeAt = min(wakeAt, cmp.Or(op.permitExpiresAt, op.deadline), op.countLateRead(now), op.deadline)
 }
 
 // expire ends op for a reason of the caller's side, with the best available explanation.
 func (p *partition) expire(op *operation, reason string) {
+	if op.shared != nil {
+		p.leaveSharedRequest(op)
+	}
 	detail := op.message
 	if detail == "" {
 		detail = op.route.describeFailure()
@@ -218,11 +231,12 @@ func (p *partition) fail(op *operation, status command.Status, refusal command.R
 	result := command.Result{Status: status, Refusal: refusal, Message: message}
 	switch {
 	case op.isRead || status == command.StatusReused: // an ID that is recorded with other arguments cannot apply these
-	case command.PeekKind(op.body).IsWrite():
-		id := writeIdentity{command.PeekRequestID(op.body), command.HashEncodedKey(op.body), command.PeekKind(op.body).IsClosing()}
+	case op.kind.IsWrite():
+		id := writeIdentity{command.PeekRequestID(op.body), command.HashEncodedKey(op.body), op.kind.IsClosing()}
 		result = p.core.classifyFailure(id, isUncertain, result)
 	case isUncertain:
 		result.Status = command.StatusUnknown // the command has no request ID
 	}
-	p.failures = append(p.failures, failure{callback: p.releaseOperation(op), result: result})
+	p.failSharers(op, &result)
+	p.completions = append(p.completions, completion{callback: p.releaseOperation(op), result: result})
 }

@@ -53,8 +53,8 @@ type partition struct {
 	isClosed           bool
 	hedgeTokens        int
 	answerCount        uint64
-	readCount          int      // since the latest tick
-	routes             []*route // indexed by shard / partitionCount
+	submitted          submitCounts // since the latest tick
+	routes             []*route     // indexed by shard / partitionCount
 	slots              []*operation
 	freeSlots          []*operation
 	surplusSlots       []*operation // the free ones from keptSlotCount on, which are reused last
@@ -64,16 +64,19 @@ type partition struct {
 	trimAt             time.Duration
 	active             []timerEntry // dense, so that a tick scans it in microseconds
 	backloggedRoutes   []*route     // those whose queue may be nonempty
-	failures           []failure    // reported by unlockAndComplete
+	completions        []completion // reported by unlockAndComplete
 	_                  [64]byte     // keeps neighboring mutexes on separate cache lines
 }
+
+// submitCounts has the operations, and those of them that are reads which may choose their replica.
+type submitCounts struct{ operationCount, readCount int }
 
 type timerEntry struct {
 	wakeAt time.Duration
 	op     *operation
 }
 
-type failure struct {
+type completion struct {
 	callback Callback
 	result   command.Result
 }
@@ -122,6 +125,9 @@ func (p *partition) releaseOperation(op *operation) Callback {
 	if op.waitsForTurn {
 		p.core.turnWaiterCount.Add(-1)
 	}
+	if op.lateKey != nil {
+		op.uncountLateRead()
+	}
 	op.releasePermit()
 	op.getProgress().unfinishedCount--
 	op.route.weight -= op.weight
@@ -169,21 +175,21 @@ func (p *partition) addFreeSlot(op *operation) {
 	}
 }
 
-// unlockAndComplete releases the mutex, then reports the operations that failed under it.
+// unlockAndComplete releases the mutex, then reports the operations that ended under it.
 func (p *partition) unlockAndComplete() {
-	failures := p.failures
-	p.failures = nil
+	completions := p.completions
+	p.completions = nil
 	p.mutex.Unlock()
-	for index := range failures {
-		failures[index].callback(&failures[index].result)
+	for index := range completions {
+		completions[index].callback(&completions[index].result)
 	}
 }
 
 // advanceDue advances the operations whose wake time has passed, and returns the number of new reads.
 // Like every loop over p.active it runs backward, because a release moves the last entry.
-func (p *partition) advanceDue(now time.Duration) (readCount int) {
+func (p *partition) advanceDue(now time.Duration) (submitted submitCounts) {
 	p.mutex.Lock()
-	readCount, p.readCount = p.readCount, 0
+	submitted, p.submitted = p.submitted, submitCounts{}
 	for index := len(p.active) - 1; index >= 0; index-- {
 		if entry := p.active[index]; entry.wakeAt <= now {
 			p.advance(entry.op, now)
@@ -195,7 +201,7 @@ func (p *partition) advanceDue(now time.Duration) (readCount int) {
 		p.trimSlots()
 	}
 	p.unlockAndComplete()
-	return readCount
+	return submitted
 }
 
 // dropAttempts records that the attempts on conn will never be answered.

@@ -140,12 +140,12 @@ func (op *operation) getPollTime(now time.Duration) time.Duration {
 }
 
 // noteUnreadableFile directs a read to a member that may have a good copy, or ends it if none remains.
-func (op *operation) noteUnreadableFile(source *Session) {
+func (op *operation) noteUnreadableFile(source *Session, now time.Duration) {
 	if !slices.Contains(op.unreadableAt, source) {
 		op.unreadableAt = append(op.unreadableAt, source)
 	}
 	for _, member := range op.route.candidates[:op.route.memberCount] {
-		if !slices.Contains(op.unreadableAt, member) && !member.isDown() {
+		if !slices.Contains(op.unreadableAt, member) && !member.isDown(now) {
 			op.redirectTarget = member
 			return
 		}

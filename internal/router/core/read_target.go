@@ -11,6 +11,9 @@ const (
 	// average node does. A router with few connections assumes minNodeCount, the size of a small cluster.
 	minHotReadRate = 40
 	minNodeCount   = 7
+	// A weak member runs no rounds otherwise, so each of its reads costs about four peer frames. It
+	// gets a share only of a shard that has weakSpreadFactor times the reads of an average node.
+	weakSpreadFactor = 4
 )
 
 // rateMeter counts events over intervals of at least readRateInterval.
@@ -32,10 +35,13 @@ func (m *rateMeter) takeRate(now time.Duration) (rate int64, isComplete bool) {
 
 // selectAlternateReplica returns the replica that should take a new read instead of the leader, or nil.
 func (p *partition) selectAlternateReplica(r *route, now time.Duration) *Connection {
-	p.readCount++
+	p.submitted.readCount++
 	r.reads.count++
 	if rate, isComplete := r.reads.takeRate(now); isComplete {
-		r.isHot = rate >= max(minHotReadRate, p.core.nodeReadRate.Load())
+		hotRate := max(minHotReadRate, p.core.nodeReadRate.Load())
+		r.isHot = rate >= hotRate
+		r.needsWeakMembers = rate >= weakSpreadFactor*hotRate
+		r.updateSpreadWeights()
 	}
 	if r.isHot {
 		return p.selectSpreadReplica(r, now)
@@ -46,12 +52,27 @@ func (p *partition) selectAlternateReplica(r *route, now time.Duration) *Connect
 	return r.selectOffloadReplica(now, p.core.baseline.Load())
 }
 
-// selectSpreadReplica draws two members by capacity and returns the faster, so that a hot
+// updateSpreadWeights follows a change of the members or of the shard's rate.
+func (r *route) updateSpreadWeights() {
+	if !r.isHot {
+		return
+	}
+	weightSum := 0
+	r.weightSums = r.weightSums[:0]
+	for _, capacity := range r.capacities {
+		if r.needsWeakMembers || capacity >= r.minStrongCapacity {
+			weightSum += capacity
+		}
+		r.weightSums = append(r.weightSums, weightSum)
+	}
+}
+
+// selectSpreadReplica draws two members by weight and returns the faster, so that a hot
 // shard's reads spread before any node queues, and leave a node that begins to.
 func (p *partition) selectSpreadReplica(r *route, now time.Duration) (best *Connection) {
 	for range 2 {
 		index := 0
-		for offset := int(p.random.Uint64() % uint64(r.capacitySums[r.memberCount-1])); offset >= r.capacitySums[index]; {
+		for offset := int(p.random.Uint64() % uint64(r.weightSums[r.memberCount-1])); offset >= r.weightSums[index]; {
 			index++
 		}
 		member := r.candidates[index]

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -37,6 +38,21 @@ func TestHotShardIsReadFromItsMembersByCapacity(t *testing.T) {
 	f.links[1].latency = 2 * time.Millisecond
 	if slowed := f.countAttempts(time.Millisecond, time.Second); slowed[1] > counts[1]*2/3 {
 		t.Errorf("the slowed member 1 got %d reads, and %d before; expected at most two thirds", slowed[1], counts[1])
+	}
+}
+
+func TestWeakMembersShareOnlyAVeryHotShard(t *testing.T) {
+	f := newFixture(t)
+	for index, capacity := range []int{7, 7, 7, 3, 3, 3} {
+		f.clusterMap.FindNode(f.links[index].conn.session.id).Capacity = capacity
+	}
+	f.countAttempts(10*time.Millisecond, 2*readRateInterval)
+	if counts := f.countAttempts(10*time.Millisecond, time.Second); slices.Min(counts[:3]) < 10 || slices.Max(counts[3:]) > 0 {
+		t.Errorf("at 100 reads/s the members got %v; expected about 33 at each strong member and none at the others", counts)
+	}
+	f.countAttempts(time.Millisecond, 2*readRateInterval)
+	if counts := f.countAttempts(time.Millisecond, time.Second); slices.Min(counts) < 50 {
+		t.Errorf("at 1,000 reads/s the members got %v; expected about 100 at each weak member", counts)
 	}
 }
 

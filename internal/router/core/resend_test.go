@@ -111,3 +111,33 @@ func TestOperationInFlightFollowsANewMap(t *testing.T) {
 		t.Fatal("the read is still in flight; expected it to use the new members")
 	}
 }
+
+// Payments that reserve each other's accounts are refused again unless one of them retries a whole attempt earlier.
+func TestPaymentsThatMeetAReservationRetryApart(t *testing.T) {
+	const paymentCount, attemptDuration = 16, 100 * time.Millisecond
+	f := newFixture(t)
+	for _, link := range f.links {
+		link.answer = answerWith(command.Result{Status: command.StatusRedirect, Leader: f.clusterMap.Shards[testShard].Members[0]})
+	}
+	var arrivals []time.Duration
+	f.links[0].drawLatency = func(request *command.SessionRequest, _ *command.Result) time.Duration {
+		if request.Flags&command.SessionPing != 0 {
+			return 0
+		}
+		return attemptDuration
+	}
+	f.links[0].answer = func(*command.SessionRequest) *command.Result {
+		arrivals = append(arrivals, f.now)
+		if len(arrivals) > paymentCount {
+			return &command.Result{}
+		}
+		return &command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalBalanceReserved, Message: "reserved"}
+	}
+	for range paymentCount {
+		f.submitRequest(buildTransfer(), Options{Timeout: 5 * time.Second})
+	}
+	f.runFor(10 * attemptDuration)
+	if len(arrivals) != 2*paymentCount || arrivals[len(arrivals)-1]-arrivals[paymentCount] < 2*attemptDuration {
+		t.Errorf("the attempts arrived at %v; expected one retry of each payment, spread over at least %v", arrivals, 2*attemptDuration)
+	}
+}

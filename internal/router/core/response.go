@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"bunting.example/wqkv/internal/base/prefetch"
 	"bunting.example/wqkv/internal/core/command"
 )
 
@@ -51,7 +52,8 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 		p.mutex.Unlock()
 		return
 	}
-	result.AssignNumber(command.PeekKind(op.body))
+	prefetch.Slice(op.body[:min(len(op.body), 1)]) // the callback's next operation overwrites it
+	result.AssignNumber(op.kind)
 	answered := op.attempts[id.getIndex()]
 	op.removeAttempt(int(id.getIndex()))
 	shardRoute := op.route
@@ -100,6 +102,7 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 		op.getProgress().waitingSince, shardRoute.search.answeredAt = now, now
 		op.getLane().throughput.AddCompletion(op.weight, now)
 		result.IsCongested = result.IsCongested || op.isCongested
+		p.answerSharers(op, conn.session, result)
 		callback = p.releaseOperation(op)
 	}
 	if hasNewLeader {
@@ -137,7 +140,7 @@ func (p *partition) recordFailure(op *operation, answered *attempt, result *comm
 	case command.StatusUnknown:
 	case command.StatusUnavailable:
 		if op.mayWaitForFiles && result.Refusal == command.RefusalArchiveUnreadable {
-			op.noteUnreadableFile(source)
+			op.noteUnreadableFile(source, now)
 			break
 		}
 		// A restore, read_only, a stopped destination or an unreadable file outlasts a call. Retries would only hold a permit, and risk
@@ -165,4 +168,15 @@ func (p *partition) recordFailure(op *operation, answered *attempt, result *comm
 	if answered.role != roleDiscovery {
 		p.noteRefusal(op, source, now, base, limit)
 	}
+	if result.Refusal == command.RefusalBalanceReserved {
+		op.retryAt = max(op.retryAt, now+p.drawReservationBackoff(op, now))
+	}
+}
+
+// drawReservationBackoff separates payments that have each reserved what the other needs. They are refused together, and again
+// unless one retries a whole attempt before the other. So the range starts at 0, and grows with the duration of an attempt.
+func (p *partition) drawReservationBackoff(op *operation, now time.Duration) time.Duration {
+	const attemptsPerRange = 4
+	limit := max(min(attemptsPerRange*op.slowestRefusal, (op.deadline-now)/2), 1)
+	return time.Duration(p.random.Uint64() % uint64(limit))
 }

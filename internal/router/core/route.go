@@ -22,9 +22,10 @@ type route struct {
 	// knownReplicas, the map's other intended members and its previous ones.
 	candidates  []*Session
 	memberCount int
-	// capacitySums has the running total of the members' capacities.
-	capacitySums []int
-	rotation     int // spreads hedges and discovery attempts over the candidates
+	// capacities is parallel to the members. Those below minStrongCapacity are weak.
+	capacities        []int
+	minStrongCapacity int
+	rotation          int // spreads hedges and discovery attempts over the candidates
 	// skippedUntil contains the nodes that recently had no replica. Their quick redirects, with
 	// members from different times, would otherwise keep every attempt from the slower members.
 	skippedUntil map[*Session]time.Duration
@@ -48,14 +49,18 @@ type route struct {
 	nextRelayAt time.Duration
 
 	routeAdmission
+	// lateKeys is nil unless a Get is late; see shared_read.go.
+	lateKeys map[lateKeyID]*lateKey
 
 	// Every other read goes to candidates[offloadIndex] while the leader is the busier node.
 	offloadIndex    int
 	offloadResumeAt time.Duration
 	isOffloadDue    bool
-	// A hot shard's reads go to all members, except to laggingMember until offloadResumeAt.
-	reads         rateMeter
-	isHot         bool
+	// A hot shard's reads go to the members by weight, except to laggingMember until offloadResumeAt.
+	reads                   rateMeter
+	isHot, needsWeakMembers bool
+	// weightSums has the running total of the members' weights while isHot.
+	weightSums    []int
 	laggingMember *Session
 }
 
@@ -97,16 +102,17 @@ func (r *Core) setMembers(shardRoute *route, members []quorum.NodeID) {
 	}
 	appendNew(members)
 	shardRoute.memberCount = len(candidates)
-	clusterMap, capacitySum := r.host.GetMap(), 0
-	shardRoute.capacitySums = shardRoute.capacitySums[:0]
+	clusterMap := r.host.GetMap()
+	shardRoute.capacities = shardRoute.capacities[:0]
 	for _, member := range candidates {
+		capacity := 1
 		if node := clusterMap.FindNode(member.id); node != nil {
-			capacitySum += node.Capacity
-		} else {
-			capacitySum++
+			capacity = node.Capacity
 		}
-		shardRoute.capacitySums = append(shardRoute.capacitySums, capacitySum)
+		shardRoute.capacities = append(shardRoute.capacities, capacity)
 	}
+	shardRoute.minStrongCapacity = placement.ComputeMinStrongCapacity(shardRoute.capacities)
+	shardRoute.updateSpreadWeights()
 	intended := clusterMap.Shards[shardRoute.shard]
 	appendNew(shardRoute.knownReplicas)
 	appendNew(intended.Members)
@@ -198,9 +204,10 @@ func (op *operation) selectReplica(now time.Duration, requireHealthy bool) *Conn
 		candidates = members
 	}
 	var fallback *Connection
+	skipsWeakMembers := op.skipsWeakMembers(now)
 	for offset := range candidates {
 		index := (shardRoute.rotation + offset) % len(candidates)
-		if now < shardRoute.skippedUntil[candidates[index]] {
+		if now < shardRoute.skippedUntil[candidates[index]] || skipsWeakMembers && shardRoute.isWeakMember(index) {
 			continue
 		}
 		conn := candidates[index].getConnection(now)
@@ -222,6 +229,26 @@ func (op *operation) selectReplica(now time.Duration, requireHealthy bool) *Conn
 		}
 	}
 	return fallback
+}
+
+// skipsWeakMembers keeps the copies of a failover from small machines, which the remaining quorum may need. A hint can still name one.
+// The hedges of other reads are few, and keep those connections open.
+func (op *operation) skipsWeakMembers(now time.Duration) bool {
+	shardRoute := op.route
+	if op.isRead && !shardRoute.isHot || now-op.startedAt >= fallbackDelay {
+		return false
+	}
+	for index, member := range shardRoute.candidates[:shardRoute.memberCount] {
+		if member != shardRoute.leader && !shardRoute.isWeakMember(index) && member.isHealthy() && now >= shardRoute.skippedUntil[member] {
+			return true
+		}
+	}
+	return false
+}
+
+// isWeakMember takes an index into candidates.
+func (r *route) isWeakMember(index int) bool {
+	return index < r.memberCount && r.capacities[index] < r.minStrongCapacity
 }
 
 // avoids keeps an extra attempt from a congested node while an earlier one is likely to be answered.

@@ -100,3 +100,18 @@ func TestWritesAreRelayedAroundABrieflySilentLeaderOnlyOnceARelayIsAnswered(t *t
 		}
 	}
 }
+
+func TestOverdueWriteAsksAnotherReplicaAtOnce(t *testing.T) {
+	for isOverdue, expectedCount := range map[bool]int{false: 1, true: 2} {
+		f := newFixture(t)
+		f.core.Submit(testShard, buildTransfer(), Options{Timeout: time.Second, IsOverdue: isOverdue}, f.now, func(*command.Result) {})
+		f.runFor(stepDuration)
+		requestCount := 0
+		for _, link := range f.links {
+			requestCount += link.requestCount
+		}
+		if requestCount != expectedCount {
+			t.Errorf("with IsOverdue %v the replicas got %d requests, expected %d", isOverdue, requestCount, expectedCount)
+		}
+	}
+}

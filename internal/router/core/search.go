@@ -16,8 +16,7 @@ import (
 // searchStepNodeCount nodes are added to a search in each searchStepInterval. It covers a cell.
 const searchStepNodeCount = 32
 
-// probeBody is a Scan, which unlike a Get needs no key of the shard.
-var probeBody = (&command.Command{Kind: command.Scan, Scan: command.ScanArguments{Limit: 1}}).AppendTo(nil)
+var probeBody = command.BuildProbe().AppendTo(nil)
 
 // routeSearch is the state of the passes over a map's nodes.
 type routeSearch struct {
@@ -33,8 +32,8 @@ type routeSearch struct {
 // BuildProbeID returns the wire ID of a probe: its shard plus one, which is neither pingID nor an attemptID of any generation.
 func BuildProbeID(shard quorum.ShardID) uint64 { return uint64(shard) + 1 }
 
-// needsSearch reports whether the shard of op has been without an answer for too long. Replicas that
-// refuse only delay the search, because they may have been removed without their knowledge.
+// needsSearch reports whether the shard of op has been without an answer for too long. Replicas that refuse only delay the search,
+// because they may have been removed without their knowledge. So do redirects beside an attempt in flight, whose node is usually just busy.
 func (op *operation) needsSearch(now time.Duration) bool {
 	if now-op.startedAt < min(dialGracePeriod, (op.deadline-op.startedAt)/2) || op.queuedUntil != 0 {
 		return false
@@ -43,14 +42,22 @@ func (op *operation) needsSearch(now time.Duration) bool {
 	if search.unansweredSince <= search.answeredAt {
 		search.unansweredSince, search.nextPassAt = max(op.startedAt, search.answeredAt+1), 0
 	}
-	if op.message != "" {
-		return now-search.unansweredSince >= refusedSearchDelay
+	waited := now - search.unansweredSince
+	if op.mayHaveReachedReplica() {
+		return waited >= refusedSearchDelay
 	}
-	return now-search.unansweredSince >= fallbackDelay && (op.slowestRefusal > 0 || !op.isAnswerExpected())
+	return waited >= fallbackDelay && !op.isAnswerExpected()
 }
 
-// advanceSearch probes the next nodes, if a step is due.
-func (r *Core) advanceSearch(shardRoute *route, now time.Duration) {
+func (op *operation) mayHaveReachedReplica() bool {
+	return op.message != "" || op.slowestRefusal > 0 && op.attemptMask != 0
+}
+
+// advanceSearch probes the next nodes for op, if a step is due. A shard whose replicas refuse has almost always lost only its quorum.
+// All routers see that at once, for many shards, and their probes would saturate the small machines that the quorum waits for.
+// So such a search gets only the lowest rate. journal/zone-cut.md has the measurements.
+func (r *Core) advanceSearch(op *operation, now time.Duration) {
+	shardRoute := op.route
 	search, nodes := &shardRoute.search, shardRoute.clusterMap.Nodes
 	if now < search.nextStepAt || now < r.nextProbeAt.Load() {
 		return
@@ -66,8 +73,13 @@ func (r *Core) advanceSearch(shardRoute *route, now time.Duration) {
 		}
 		search.nextPassAt = now + min((now-search.unansweredSince)/2+minSearchPause, maxSearchPause)
 	}
+	interval := extraMessageInterval
+	if !op.mayHaveReachedReplica() && r.extraMessages.hasMessages(true, now) {
+		interval = probeInterval
+		r.extraMessages.addMessages(-addedCount, now)
+	}
 	// A lost update lets one more step through.
-	r.nextProbeAt.Store(max(r.nextProbeAt.Load(), now-maxProbeCredit) + time.Duration(addedCount)*probeInterval)
+	r.nextProbeAt.Store(max(r.nextProbeAt.Load(), now-maxProbeCredit) + time.Duration(addedCount)*interval)
 	search.unprobed = slices.DeleteFunc(search.unprobed, func(target *Session) bool {
 		conn := target.getConnection(now)
 		return conn != nil && conn.enqueue(&command.SessionRequest{ID: BuildProbeID(shardRoute.shard), Shard: shardRoute.shard, Body: probeBody})

@@ -108,13 +108,13 @@ func (s *Session) isHealthy() bool {
 	return conn != nil && conn.getHealth() == healthy
 }
 
-// isDown is false for a node that is only slow, or has not been dialed.
-func (s *Session) isDown() bool {
+// isDown is false for a node that is only slow or briefly paused, or has not been dialed.
+func (s *Session) isDown(now time.Duration) bool {
 	conn := s.conn.Load()
 	if conn == nil {
 		return s.dialError.Load() != nil
 	}
-	return conn.getHealth() == unresponsive
+	return conn.getSilence(now) > minDownSilence
 }
 
 // hasFailed differs from !isHealthy for a node that has not been dialed.

@@ -62,6 +62,7 @@ const (
 	minSearchPause = 500 * time.Millisecond
 	maxSearchPause = 10 * time.Second
 	// A router sends one probe per probeInterval however many shards are down, and saves up to maxProbeCredit for a burst.
+	// Without a budget of extra messages, it sends one per extraMessageInterval.
 	probeInterval  = 500 * time.Microsecond
 	maxProbeCredit = 4 * time.Second
 )
@@ -84,6 +85,10 @@ const (
 	minAvoidedStalls = 60 * time.Millisecond
 	stallDecayTime   = 3 * time.Second
 	maxRecentStalls  = 300 * time.Millisecond
+	// lateReadAge exceeds a hedge and a takeover. A Get of a key with late ones waits sharingDelayStep for each, up to maxSharingDelay.
+	lateReadAge      = 100 * time.Millisecond
+	sharingDelayStep = 500 * time.Microsecond
+	maxSharingDelay  = 20 * time.Millisecond
 	// offloadBackoff follows a redirect, which a follower outside the write quorum usually gives.
 	offloadBackoff = 20 * time.Millisecond
 )
@@ -92,9 +97,9 @@ const (
 const (
 	// A write is overdue after three times its node's latency plus overdueWriteMargin, which covers a slow flush.
 	overdueWriteMargin = 8 * time.Millisecond
-	// minWriteMargin and maxWriteMargin bound the writeMargin: an idle machine's wake-up latency, and a stall that hedging should hide.
-	minWriteMargin = 500 * time.Microsecond
-	maxWriteMargin = 50 * time.Millisecond
+	// minSilenceMargin and maxSilenceMargin bound a silenceMargin: an idle machine's wake-up latency, and a stall that hedging should hide.
+	minSilenceMargin = 500 * time.Microsecond
+	maxSilenceMargin = 50 * time.Millisecond
 	// maxDegradedWait caps that delay on a degraded node, whose shards probably have new leaders.
 	maxDegradedWait = 50 * time.Millisecond
 	// A shard sends one discovery attempt per interval, however many of its writes wait. The
@@ -103,6 +108,8 @@ const (
 	// relayDelay exceeds the time in which followers replace a failed leader: one
 	// that they still name after it is unreachable only from here.
 	relayDelay = 400 * time.Millisecond
+	// After relayRetryDelay a write may use a second relay. A partition that spreads can cut the first off from the leader too.
+	relayRetryDelay = 200 * time.Millisecond
 	// A degraded leader's relays are probed at an eighth of the age of its fault, up to maxPathProbeInterval.
 	maxPathProbeInterval = 5 * time.Second
 	// leaderConfirmationInterval bounds the time for which writes are relayed around a leader that has been replaced.
@@ -123,6 +130,8 @@ const (
 	minSlowDuration = 500 * time.Millisecond
 	// minUnresponsiveSilence is close to the silence after which followers replace a leader.
 	minUnresponsiveSilence = 100 * time.Millisecond
+	// minDownSilence ends the wait of a read that only this node may be able to answer.
+	minDownSilence = time.Second
 	// baselineInterval bounds the cost of sorting the latencies of all connections.
 	baselineInterval = 20 * time.Millisecond
 	// A degraded node is pinged at a quarter of the age of its fault, within these bounds: short faults end soon, and long ones cost little.

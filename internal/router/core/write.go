@@ -35,6 +35,7 @@ func (p *partition) advanceReplicaAttempts(op *operation, now time.Duration) tim
 		}
 	}
 	if isReachable {
+		p.replaceRelay(op, conn, now)
 		index := op.findAttempt(conn)
 		// A refusal by another node says nothing about this leader.
 		isWorthSending := !isEnding || op.refusalCount <= immediateRetryCount || op.refusedBy != leader
@@ -46,7 +47,7 @@ func (p *partition) advanceReplicaAttempts(op *operation, now time.Duration) tim
 			if op.hasTwoCommits && overdueAt > op.attempts[index].sentAt {
 				overdueAt += conn.writeLatency.Load()
 			}
-			if now < overdueAt {
+			if now < overdueAt && !op.isOverdue {
 				return overdueAt
 			}
 		}
@@ -69,6 +70,9 @@ func (p *partition) advanceReplicaAttempts(op *operation, now time.Duration) tim
 	if now < shardRoute.nextDiscoveryAt {
 		return max(op.getPollTime(now), min(shardRoute.nextDiscoveryAt, now+minDiscoveryInterval))
 	}
+	if !p.canDiscover(op, now) {
+		return op.getPollTime(now)
+	}
 	target := op.selectSuccessor(now)
 	if target == nil {
 		target = op.selectReplica(now, false)
@@ -77,6 +81,15 @@ func (p *partition) advanceReplicaAttempts(op *operation, now time.Duration) tim
 		shardRoute.nextDiscoveryAt = now + min(max((now-shardRoute.writeProgress.waitingSince)/8, minDiscoveryInterval), maxUnavailableBackoff)
 	}
 	return op.getPollTime(now)
+}
+
+// replaceRelay sends op directly to a leader that was elected while it relayed op, and whose own router may still try its predecessor.
+func (p *partition) replaceRelay(op *operation, leader *Connection, now time.Duration) {
+	index := op.findAttempt(leader)
+	if index >= 0 && op.attempts[index].role == roleRelay && p.send(op, leader, rolePrimary, now) {
+		op.removeAttempt(index)
+		op.isUncertain = true // the relay may still apply it
+	}
 }
 
 // getOverdueTime returns when a write that was sent to the leader at sentAt is overdue, if no further frame arrives.
@@ -131,13 +144,13 @@ func (r *Core) noteSuccessor(op *operation, answered *attempt, result *command.R
 }
 
 // shouldRelay reports whether other replicas still name a leader that is silent
-// here, and op has no relay in flight on a responsive node. conn is the leader's, or nil.
+// here, and op has no recent relay in flight on a responsive node. conn is the leader's, or nil.
 func (op *operation) shouldRelay(conn *Connection, now time.Duration) bool {
 	if !op.canRelay || now < op.retryAt || !op.route.isLeaderCutOff(conn, now) {
 		return false
 	}
 	for pending := range op.iterateAttempts {
-		if pending.role == roleRelay && pending.conn.getHealth() != unresponsive {
+		if pending.role == roleRelay && pending.conn.getHealth() != unresponsive && now-pending.sentAt < relayRetryDelay {
 			return false
 		}
 	}

@@ -182,7 +182,7 @@ func (s *twinStores) passTime() {
 func (s *twinStores) stepArchive() {
 	shard := s.getShard()
 	status := shard.GetOutcomes().GetArchiveStatus()
-	extent, needsMerge := archive.MergePolicy{MaxYoungRecords: 30, TierRunCount: 4, FileBytes: 600}.PlanMerge(&status.Catalog)
+	extent, needsMerge := archive.MergePolicy{MaxYoungFilterBytes: 2000, TierRunCount: 4, FileBytes: 600}.PlanMerge(&status.Catalog)
 	switch {
 	case s.random.IntN(4) == 0 && len(s.archiveEntries) > 0:
 		shard.Execute(pickElement(s.random, s.archiveEntries...))

@@ -26,6 +26,7 @@ type Cluster struct {
 	T                Reporter
 	Shards           []*Shard
 	ClockMs, stampMs int64
+	attemptCount     uint64
 }
 
 // NewCluster returns the shards of a new cluster of the version that GetTestVersion returns, with balances.

@@ -192,7 +192,8 @@ func (s *Shard) ReloadStore(t *testing.T) {
 	t.Helper()
 	view := s.OpenView()
 	defer view.Release()
-	if s.Store = DecodeStore(t, EncodeView(t, view)); s.ComputeDigest() != view.Digest() {
+	s.Store = DecodeStore(t, EncodeView(t, view))
+	if s.ComputeDigest() != view.Digest() {
 		t.Fatal("the digest of the loaded store differs from the view's")
 	}
 }

@@ -26,7 +26,7 @@ func JoinBlocks(blocks [][]byte) []byte {
 	for _, block := range blocks {
 		writer.WriteBlock(block)
 	}
-	_ = writer.Flush() // bytes.Buffer does not fail.
+	_ = writer.Finish() // bytes.Buffer does not fail.
 	return stream.Bytes()
 }
 

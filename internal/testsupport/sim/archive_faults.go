@@ -78,6 +78,7 @@ func (c *cluster) drawArchiveOptions() filesync.Options {
 	options.TierRunCount = 4
 	options.HistoryTailFactor = 2
 	options.CopyBytesPerSecond = pick[int64](c.random, 256<<10, 64<<20)
+	options.MergeBytesPerSecond = 4 * options.CopyBytesPerSecond
 	return options
 }
 

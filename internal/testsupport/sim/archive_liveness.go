@@ -76,7 +76,9 @@ func (p *process) findLeakedFile() string {
 	if p.archiveTaskCount > 0 {
 		return fmt.Sprintf("%s has %d archive jobs", p.name, p.archiveTaskCount)
 	}
-	if filterBytes := p.engine.GetStatus().Lookups.FilterBytes; filterBytes > p.options.Archive.FilterBytes {
+	p.finishApplyJobs()
+	filterBytes := p.engine.InspectLookups().FilterBytes
+	if filterBytes > p.options.Archive.FilterBytes {
 		return fmt.Sprintf("%s has %d bytes of filters, expected at most %d", p.name, filterBytes, p.options.Archive.FilterBytes)
 	}
 	for _, path := range p.fs.ListPaths() {

@@ -18,6 +18,7 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/historyfile"
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/daemon/storage/memfs"
 )
 
 const archiveDirectory = "/data/archive"
@@ -34,6 +35,15 @@ type archiveFile struct {
 	keepers nodeSet
 	// firstConfig is the index in shardOracle.configs of the table under which its AddFile was proposed.
 	firstConfig int
+	// copyChecks has the latest check of each node's copy, by node index.
+	copyChecks []copyCheck
+}
+
+// copyCheck is the result of comparing a copy. It holds while the disk's count of changes stays the same.
+type copyCheck struct {
+	fs          *memfs.FS
+	changeCount uint64
+	isGood      bool
 }
 
 // archiveHistory is the part of a shardOracle that follows files.
@@ -46,7 +56,15 @@ type archiveHistory struct {
 func (f *archiveFile) hasOutcomes() bool { return f.descriptor.Kind == archive.OutcomeKind }
 
 func (f *archiveFile) hasGoodCopyOn(n *node) bool {
-	return bytes.Equal(n.fs.PeekDurableFile(f.path), f.content)
+	if f.copyChecks == nil {
+		f.copyChecks = make([]copyCheck, len(n.cluster.nodes))
+	}
+	latest := &f.copyChecks[n.index]
+	changeCount := n.fs.CountChanges()
+	if latest.fs != n.fs || latest.changeCount != changeCount {
+		*latest = copyCheck{n.fs, changeCount, bytes.Equal(n.fs.PeekDurableFile(f.path), f.content)}
+	}
+	return latest.isGood
 }
 
 func (c *cluster) findGoodCopies(file *archiveFile) (holders nodeSet) {

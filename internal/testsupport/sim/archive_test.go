@@ -68,6 +68,15 @@ func TestFilesSurviveCrashesBetweenSteps(t *testing.T) {
 		"archive: crash after a step", "archive: save refused by a full disk", "archive: fetch failed")
 }
 
+// With a file for each write, a member that restarts or changes its term nearly always has one that it has yet to list.
+func TestFilesSurviveRestartsBeforeTheirAddFileIsApplied(t *testing.T) {
+	runArchiveSeeds(t, []string{"crash of one node", "graceful restart", "handover to a lagging member", "crashes after archive steps"}, func(s *scenario) {
+		s.options.Archive.TailBytes = 1
+		s.faultDuration = 4 * time.Second
+		s.faultInterval = 100 * millisecond
+	}, "archive: crash after a step")
+}
+
 func TestDamagedCopiesAreNeverAbsentRecords(t *testing.T) {
 	runArchiveSeeds(t, []string{copyDamage.name, leaderCopyLoss.name, "empty disk", "rolled-back disk"}, nil,
 		"archive: copy damaged", "archive: peer checks", "disks wiped")

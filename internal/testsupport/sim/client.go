@@ -23,6 +23,7 @@ type workload struct {
 	areClientsStopped   bool
 	routerWorkload
 	paymentWorkload
+	ledgerWorkload
 	identityWorkload
 	backupWorkload
 }
@@ -81,6 +82,8 @@ type attempt struct {
 	// oldestState is the index in key.states of the last state committed before the Submit.
 	oldestState int
 	onAnswer    func(*command.Result)
+	// onRespond, if set, gets the answer within the iteration, before the checks.
+	onRespond func(*command.Result)
 	// isRouteProbe marks a router's search for a replica. No caller gets its rows, so the oracle does not check them.
 	isRouteProbe bool
 }
@@ -97,11 +100,16 @@ func (o *shardOracle) buildEmptyKey() *key {
 
 // addKey creates a key in the given data shard.
 func (c *cluster) addKey(shard *shardOracle) *key {
+	added := c.buildKey(fmt.Sprint("k", len(c.keys)), shard)
+	c.keys = append(c.keys, added)
+	return added
+}
+
+func (c *cluster) buildKey(prefix string, shard *shardOracle) *key {
 	for suffix := 0; ; suffix++ {
-		name := fmt.Appendf(nil, "k%d.%d", len(c.keys), suffix)
+		name := fmt.Appendf(nil, "%s.%d", prefix, suffix)
 		if hash := command.HashKey(name); c.clusterMap.FindShard(hash) == shard.id {
-			c.keys = append(c.keys, &key{name: name, hash: hash, shard: shard, states: []keymodel.State{{}}})
-			return c.keys[len(c.keys)-1]
+			return &key{name: name, hash: hash, shard: shard, states: []keymodel.State{{}}}
 		}
 	}
 }
@@ -117,6 +125,7 @@ func (c *cluster) startClients() {
 	}
 	c.startRouterClients()
 	c.startPaymentClients()
+	c.startLedgerClients()
 	c.startHistoryClients()
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/placement/placementtest"
 	"bunting.example/wqkv/internal/core/planner"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/daemon/storage/memfs"
@@ -73,6 +74,9 @@ func (c *cluster) start(s scenario) {
 	var err error
 	c.clusterMap, err = placement.NewMap(placement.Config{ClusterID: 1, ClusterName: clusterName, ShardCount: s.dataShardCount, Settings: s.settings, ProtocolVersion: s.protocolVersion}, initial)
 	requireNoError("create the cluster map", err)
+	if s.hasWeakLeaders {
+		placementtest.SpreadLeaders(c.clusterMap)
+	}
 	for index := range c.clusterMap.Shards {
 		id := quorum.ShardID(index)
 		c.shards = append(c.shards, newShardOracle(c, id, planner.BuildInitialTable(c.clusterMap, id)))

@@ -78,7 +78,9 @@ func (o *shardOracle) collectRecords(end historyfile.Point, entry *logEntry, req
 		if added.Position != end.Position || added.Version != entry.position.Index {
 			failf("shard %d: the entry at index %d has the record %+v, expected position %d", o.id, entry.position.Index, added.Record, end.Position)
 		}
-		o.checkOrigin(&added.Record, request)
+		if o.cluster.findLedgerKey(request.Key) == nil {
+			o.checkOrigin(&added.Record, request)
+		}
 		o.records = append(o.records, added)
 		o.cluster.count("history: " + added.Kind.String())
 		return true

@@ -45,12 +45,10 @@ func (c *cluster) setIdempotencyKey(write *command.Command, isDated bool) {
 
 // trackIdentity follows the creation of any write with its own identity.
 func (c *cluster) trackIdentity(write *operation) {
-	if !write.command.NeedsCheck() {
+	tracked := c.registerIdentity(write)
+	if tracked == nil {
 		return
 	}
-	tracked := &retainedWrite{first: write, createdAt: c.now}
-	c.retainedWrites[write.command.RequestID] = tracked
-	write.key.shard.retained = append(write.key.shard.retained, tracked)
 	c.schedule(c.drawDuration(pick(c.random, lateResendDelay/10, lateResendDelay)), func() {
 		// A router may still report that its write never takes effect.
 		if !c.areClientsStopped && (tracked.recordedAt != 0 || write.attemptCount > 0) {
@@ -59,16 +57,32 @@ func (c *cluster) trackIdentity(write *operation) {
 	})
 }
 
+// registerIdentity makes the oracle follow the records of write, unless it needs no check. It then returns nil.
+func (c *cluster) registerIdentity(write *operation) *retainedWrite {
+	if !write.command.NeedsCheck() {
+		return nil
+	}
+	tracked := &retainedWrite{first: write, createdAt: c.now}
+	c.retainedWrites[write.command.RequestID] = tracked
+	write.key.shard.retained = append(write.key.shard.retained, tracked)
+	return tracked
+}
+
 // drawRepeat returns a resend of write, its Resolve, or a closing of its hold.
 func (c *cluster) drawRepeat(write *retainedWrite) *operation {
 	first := write.first
 	subject := c.paymentsByID[first.command.RequestID]
+	withLegs := c.ledgerPayments[first.command.RequestID]
 	switch {
+	case withLegs != nil && withLegs.isHold() && c.drawPercent(60):
+		return c.buildLedgerClosing(withLegs, pick(c.random, command.Capture, command.Void))
 	case subject != nil && subject.isHold() && c.drawPercent(60):
 		return c.buildFollowUp(subject, pick(c.random, command.Capture, command.Void))
 	case c.drawPercent(75):
 		first.resentBody = c.drawResentBody(write)
 		return first
+	case withLegs != nil:
+		return c.buildLedgerResolve(withLegs)
 	case subject != nil:
 		return c.buildFollowUp(subject, command.Resolve)
 	}

@@ -164,6 +164,9 @@ func (c *cluster) runConvergencePhase() {
 		if unfinished := c.findUnfinishedPayment(); unfinished != "" {
 			return unfinished
 		}
+		if unfinished := c.findUnfinishedLedgerWork(); unfinished != "" {
+			return unfinished
+		}
 		if unfinished := c.findUnfinishedUpgrade(); unfinished != "" {
 			return unfinished
 		}
@@ -208,10 +211,11 @@ func (p *process) findLeak() string {
 	if index := slices.IndexFunc(p.attempts, func(pending *attempt) bool { return pending != nil }); index >= 0 {
 		return fmt.Sprintf("%s has not answered ticket %d", p.name, index+1)
 	}
-	if count := p.engine.GetStatus().PendingRequests; count != 0 {
+	p.finishApplyJobs()
+	if count := p.engine.CountPendingRequests(); count != 0 {
 		return fmt.Sprintf("%s counts %d pending requests, expected 0", p.name, count)
 	}
-	if count := p.engine.GetStatus().Lookups.PendingChecks; count != 0 {
+	if count := p.engine.InspectLookups().PendingChecks; count != 0 {
 		return fmt.Sprintf("%s counts %d pending checks, expected 0", p.name, count)
 	}
 	stored, err := p.store.ListCheckpoints()

@@ -21,6 +21,7 @@ func startMerchantRun(c *cluster) *merchantRun {
 	s := buildProductionScenario(9, 6, 36)
 	s.zoneCount, s.coreCounts, s.costs, s.isOracleOff = 3, []int{1, 1, 1, 2, 2, 2, 4, 4, 4}, buildCPUCosts(48), true
 	s.networkLatency, s.diskLatency = 2*millisecond, 2*millisecond
+	s.hasWeakLeaders = true
 	c.start(s)
 	c.runFor(time.Second)
 	r := &merchantRun{cluster: c, merchant: c.newLoadGroup("merchant", OneKey, 2, settleTimeout), other: c.newLoadGroup("other", Spread, 2, settleTimeout)}

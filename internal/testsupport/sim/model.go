@@ -17,7 +17,10 @@ type outcome struct {
 	balance int64
 }
 
-var kindsWithoutBalanceValue = []command.Kind{command.Add, command.Snapshot, command.ListChanges, command.ReadFeed}
+var kindsWithoutBalanceValue = []command.Kind{
+	command.Transfer, command.Capture, command.Void, command.Resolve, command.Lookup, command.Prepare, command.Finish,
+	command.Add, command.Snapshot, command.ListChanges, command.ReadFeed,
+}
 
 func extractOutcome(kind command.Kind, result *command.Result) outcome {
 	extracted := outcome{status: result.Status, version: cmp.Or(result.Version, result.SnapshotNumber), balance: result.Balance}
@@ -29,6 +32,9 @@ func extractOutcome(kind command.Kind, result *command.Result) outcome {
 }
 
 func parseValue(value []byte) int64 {
+	if string(value) == textValue {
+		return 0
+	}
 	balance, err := strconv.ParseInt(string(value), 10, 64)
 	requireNoError("parse a stored value", err)
 	return balance

@@ -111,7 +111,9 @@ func (n *node) startProcess() error {
 	if c.variesArchiveOptions {
 		p.options.Archive = c.drawArchiveOptions()
 	}
-	p.engine = engine.New(engine.Config{Self: n.id, BootID: p.bootID, Secret: [16]byte{byte(p.bootID)}, Options: p.options}, p, restored, p.readClock())
+	p.credits = newCreditCarrier(p)
+	config := engine.Config{Self: n.id, BootID: p.bootID, Secret: [16]byte{byte(p.bootID)}, Options: p.options, CreditCarrier: p.credits}
+	p.engine = engine.New(config, p, restored, p.readClock())
 	n.process, p.commitIndexesAtBoot = p, make([]uint64, len(p.replicas))
 	for id, shard := range c.shards {
 		p.commitIndexesAtBoot[id] = shard.getLastCommitted().position.Index
@@ -181,4 +183,12 @@ func (n *node) adoptMap(next *placement.Map) {
 	p.clusterMap = next
 	p.selectLogFormat()
 	p.post(func() { p.engine.SetMap(next) })
+}
+
+func (n *node) pauseFor(duration time.Duration) {
+	n.pauseCount++
+	n.cluster.schedule(duration, func() {
+		n.pauseCount--
+		n.process.wake()
+	})
 }

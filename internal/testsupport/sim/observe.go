@@ -88,6 +88,16 @@ func (p *process) observeReplica(oracle *shardOracle, source *shard.Shard, state
 	}
 }
 
+// finishApplyJobs has the effect of an operator's status request, at a fraction of its cost.
+func (p *process) finishApplyJobs() {
+	for _, oracle := range p.cluster.shards {
+		local := p.engine.InspectReplica(oracle.id)
+		if local != nil && local.HasData() {
+			local.GetStatus()
+		}
+	}
+}
+
 func (p *process) countElection(newLeader *shard.Inspection) {
 	if newLeader.Recovering {
 		p.cluster.count("leader elected while recovering")

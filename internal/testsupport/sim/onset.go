@@ -7,6 +7,7 @@ import (
 
 	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/testsupport/onset"
 )
 
@@ -15,6 +16,15 @@ const (
 	// onsetHealthyDuration of load precedes the onset. Its last second is not part of the healthy reference.
 	onsetHealthyDuration = 3 * time.Second
 	onsetAccountsPerNode = 200
+)
+
+// EarlierFault affects one node that does not turn slow, from the start of the load.
+type EarlierFault string
+
+// The earlier faults. The pause ends just before the onset, so that its node is on probation.
+const (
+	EarlierPause     EarlierFault = "pause"
+	EarlierMildDelay EarlierFault = "delay"
 )
 
 // OnsetConfig describes one run of an onset.Case. The same config always gives the same report.
@@ -32,6 +42,8 @@ type OnsetConfig struct {
 	Noise time.Duration
 	// StallRate is the number of long pauses per second in the whole cluster, from the onset on.
 	StallRate float64
+	// EarlierFault is empty for none.
+	EarlierFault EarlierFault
 	// ProtocolVersion is zero for the latest.
 	ProtocolVersion protocol.Version
 	// HasArchive gives every write an idempotency key, and the shards tiny files that a new member copies slowly.
@@ -82,11 +94,12 @@ func RunOnset(config OnsetConfig) (report OnsetReport, err error) {
 		faultDuration := time.Duration(config.Seconds) * time.Second
 		c.startPoissonProcess(config.RatePerNode*float64(config.NodeCount), onsetHealthyDuration+faultDuration, wallet.startOperation)
 		watcher := changeWatcher{cluster: c, faultStarts: map[[2]int]time.Duration{}}
+		slowNodes := config.SelectSlowNodes(c.clusterMap)
+		c.injectEarlierFault(config.EarlierFault, slowNodes)
 		report.Healthy = watcher.runFor(onsetHealthyDuration)
 
 		onsetAt := c.now
 		c.trace = config.Trace
-		slowNodes := config.SelectSlowNodes(c.clusterMap)
 		report.Exposure = onset.MeasureExposure(c.clusterMap, slowNodes)
 		for _, id := range slowNodes {
 			c.schedule(c.drawDuration(config.Spread), func() { c.delayNode(c.findNode(id), config.DelaysDisks) })
@@ -106,6 +119,17 @@ func RunOnset(config OnsetConfig) (report OnsetReport, err error) {
 		report.summarizeCalls(wallet, onsetAt, config.Seconds)
 	})
 	return report, err
+}
+
+func (c *cluster) injectEarlierFault(fault EarlierFault, slowNodes []quorum.NodeID) {
+	index := slices.IndexFunc(c.nodes, func(n *node) bool { return !slices.Contains(slowNodes, n.id) })
+	switch {
+	case index < 0:
+	case fault == EarlierPause:
+		c.nodes[index].pauseFor(onsetHealthyDuration - 500*millisecond)
+	case fault == EarlierMildDelay:
+		c.nodes[index].sendDelay = 25 * millisecond
+	}
 }
 
 func (c *cluster) scheduleNoise(paused *node, maxPause time.Duration) {

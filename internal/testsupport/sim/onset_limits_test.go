@@ -59,3 +59,10 @@ func TestOnsetSeeds(t *testing.T) {
 		t.Errorf("no seed reached %q", requestedChangeCountName)
 	}
 }
+
+// A fourth node has lost its votes to an earlier pause, or is slow by 25 ms.
+func TestOnsetBesideAnEarlierFaultTakesOneSlowHop(t *testing.T) {
+	for _, earlier := range []EarlierFault{EarlierPause, EarlierMildDelay} {
+		runSmallOnsets(t, "onset-3-of-9", func(config *OnsetConfig) { config.EarlierFault = earlier }, 1100*millisecond)
+	}
+}

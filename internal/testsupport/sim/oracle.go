@@ -66,6 +66,7 @@ type shardOracle struct {
 	outcomeHistory
 	backupHistory
 	changeHistory
+	ledger ledgerState
 	// appendedWrites have new entries that their attemptBalance lacks yet.
 	appendedWrites []*operation
 }
@@ -128,7 +129,7 @@ func (o *shardOracle) recordEntry(observed *process, index uint64, seen replica.
 		if !c.toleratesLoss(config.Table, c.damaged) {
 			panic(outOfLimits{})
 		}
-	} else if kind := command.PeekKind(seen.Payload); kind.HasOwnIdentity() && kind != command.Transfer {
+	} else if kind := command.PeekKind(seen.Payload); kind.HasOwnIdentity() && c.writes[command.PeekRequestID(seen.Payload)] != nil {
 		o.appendedWrites = append(o.appendedWrites, c.writes[command.PeekRequestID(seen.Payload)])
 	}
 }
@@ -170,10 +171,18 @@ func (o *shardOracle) recordCommit(observed *process, state *shard.Inspection) {
 	for _, entry := range slices.Backward(added) {
 		o.committed, entry.digest = append(o.committed, entry), entry.parent.digest
 		if entry.isCommand() {
-			o.observeSnapshots(entry.position.Index, func() { o.observeHistory(entry, func() { o.applyCommand(entry) }) })
+			o.observeSnapshots(entry.position.Index, func() { o.applyObserved(entry) })
 		} else if entry.config.position == entry.position {
 			o.cluster.count("configurations committed")
 		}
+	}
+}
+
+func (o *shardOracle) applyObserved(entry *logEntry) {
+	recordCount := len(o.records)
+	o.observeHistory(entry, func() { o.applyCommand(entry) })
+	if o.cluster.ledgerInterval > 0 {
+		o.checkLedger(command.PeekKey(entry.payload), recordCount)
 	}
 }
 
@@ -212,6 +221,9 @@ func (o *shardOracle) applyCommand(entry *logEntry) {
 	}
 	write, expected := o.cluster.writes[request.RequestID], outcome{status: command.StatusExpired}
 	switch {
+	case write == nil && o.cluster.ledgerInterval > 0:
+		o.followLedgerEntry(&request, &result)
+		return
 	case write == nil:
 		o.checkHoldDeadline(&request, &result, entry.appendedAt)
 		o.applyPaymentCommand(&request, &result, index)

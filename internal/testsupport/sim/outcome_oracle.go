@@ -71,7 +71,8 @@ func (o *shardOracle) followRefusal(request *command.Command, result *command.Re
 		c.count("archive: stale check in the log")
 	case write == nil:
 		// The outcome of a transfer whose caller got no answer outlives its request ID, as a retained one.
-		return request.Kind == command.Resolve && c.paymentsByID[request.RequestID] != nil && isExpiredResult(result) && o.mayForgetAny()
+		isPayment := c.paymentsByID[request.RequestID] != nil || c.ledgerPayments[request.RequestID] != nil
+		return request.Kind == command.Resolve && isPayment && isExpiredResult(result) && o.mayForgetAny()
 	case result.Status == command.StatusInvalid && request.HasIdempotencyKey() && request.FirstSentMs == 0 && o.mayForget(write, entry.appendedAt):
 		c.count("undated write refused in the log")
 	case isExpiredResult(result) && o.mayForget(write, entry.appendedAt):

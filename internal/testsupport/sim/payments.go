@@ -10,8 +10,6 @@ import (
 
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
-	"bunting.example/wqkv/internal/core/shard"
-	"bunting.example/wqkv/internal/router/core"
 )
 
 const (
@@ -209,34 +207,6 @@ func (p *payment) checkClosingAnswer(kind command.Kind, result *command.Result) 
 	}
 	p.key.shard.cluster.count(fmt.Sprint(kind, ": ", result.Reason))
 	p.requirePhase(fmt.Sprint(kind, ": ", result.Reason), allowed...)
-}
-
-// SendCredit implements engine.Host.
-func (p *process) SendCredit(destination quorum.ShardID, credit *command.Command) {
-	c, delivery := p.cluster, credit.Credit.Delivery
-	p.chargeCPU(c.costs.request, 1)
-	// The oracle learns of a commit at the end of the iteration.
-	request, r := *credit, p.getEmbeddedRouter()
-	request.Key = slices.Clone(credit.Key)
-	r.schedule(0, func() {
-		if request.Kind == command.Get {
-			c.count("destination probed")
-		} else if !c.isOracleOff {
-			c.expectCredit(destination, request)
-		}
-		if c.areCreditsRefused {
-			refused := shard.BuildCreditResult(destination, delivery, &command.Result{Status: command.StatusUnavailable})
-			p.post(func() { p.engine.CompleteCredit(refused) })
-			return
-		}
-		r.core.Submit(destination, &request, core.Options{Timeout: creditTimeout, CanRelay: true}, r.readClock(), func(result *command.Result) {
-			if !result.Status.IsDefinite() {
-				c.count("credit failed")
-			}
-			final := shard.BuildCreditResult(destination, delivery, result)
-			p.post(func() { p.engine.CompleteCredit(final) })
-		})
-	})
 }
 
 // expectCredit checks a credit that is about to be sent, and registers the check of its answers.

@@ -31,7 +31,8 @@ type process struct {
 	unreadAttempts []*attempt
 
 	// router is the embedded router, which the first relay or credit creates.
-	router *routerHost
+	router  *routerHost
+	credits *creditCarrier
 
 	diskState
 	cpuState
@@ -64,6 +65,11 @@ func (p *process) post(call func()) {
 	p.wake()
 }
 
+// postAfter is post after delay. It may be called within an iteration.
+func (p *process) postAfter(delay time.Duration, call func()) {
+	p.cluster.schedule(delay, func() { p.post(call) })
+}
+
 // StartApplyJob runs a job at once, or leaves it to the engine, as a starved thread would.
 func (p *process) StartApplyJob(job *shard.ApplyJob) {
 	if p.cluster.random.IntN(2) == 0 {
@@ -86,9 +92,11 @@ func (p *process) runIteration() {
 		requireNoError("receive a frame", p.engine.ReceiveFrame(received.from.id, received.data))
 		c.freeFrames = append(c.freeFrames, received)
 	}
+	p.credits.drainResults()
 	p.readAttempts()
 	p.calls, p.frames = p.calls[:0], p.frames[:0]
-	deadline := p.startedAt + p.engine.Flush()
+	dueAt := p.engine.Flush()
+	deadline := p.startedAt + min(dueAt, p.credits.runTimers())
 	if len(p.unreadAttempts) > 0 {
 		deadline = min(deadline, p.roundAt+p.getPacing().Round)
 	}
@@ -152,6 +160,9 @@ func (p *process) Respond(ticket engine.Ticket, result *command.Result) {
 		failf("%s answered ticket %d twice, the second time with %v", p.name, ticket, result.Status)
 	}
 	p.attempts[ticket-1] = nil
+	if answered.onRespond != nil {
+		answered.onRespond(result)
+	}
 	owned := *result
 	owned.Value, owned.Members = slices.Clone(result.Value), slices.Clone(result.Members)
 	p.answers = append(p.answers, answer{answered, owned})
@@ -160,10 +171,13 @@ func (p *process) Respond(ticket engine.Ticket, result *command.Result) {
 // SendFrame implements engine.Host.
 func (p *process) SendFrame(to quorum.NodeID, data []byte) {
 	c := p.cluster
-	if p.chargeCPU(c.costs.sentFrame, 1); p.isIterating {
-		data = slices.Clone(data)
+	p.chargeCPU(c.costs.sentFrame, 1)
+	if !p.isIterating {
+		c.sendFrame(p.node, c.findNode(to), data)
+		return
 	}
-	p.emit(func() { c.sendFrame(p.node, c.findNode(to), data) })
+	owned := slices.Clone(data)
+	p.emit(func() { c.sendFrame(p.node, c.findNode(to), owned) })
 }
 
 // FetchMap implements engine.Host.
@@ -189,7 +203,7 @@ func (p *process) addEngineCounts() {
 	counts["hedged rounds"] += int(counters.Hedges)
 	counts["state copies installed"] += int(counters.StateCopiesInstalled)
 	counts["checkpoints"] += int(counters.Checkpoints)
-	lookups := p.engine.GetStatus().Lookups
+	lookups := p.engine.InspectLookups()
 	counts["archive: disk reads of checks"] += int(lookups.DiskReads)
 	counts["archive: peer checks"] += int(lookups.PeerChecks)
 	counts["archive: failed checks"] += int(lookups.FailedChecks)

@@ -20,12 +20,15 @@ type routerWorkload struct {
 	lastRouterID engine.ClientID
 	// routedWrites contains the routers' writes by their encoded command.
 	routedWrites map[string]*operation
-	// These count the attempts that have arrived, by the owner of their router.
+	// creditAnswers has every answer to a request of a credit channel.
+	creditAnswers map[creditAnswer]bool
+	// These count the attempts that have arrived from clients and from nodes.
 	clientRequestCount, nodeRequestCount int
 }
 
 func (c *cluster) startRouterClients() {
 	c.routedWrites = map[string]*operation{}
+	c.creditAnswers = map[creditAnswer]bool{}
 	for range c.routerCount {
 		c.routers = append(c.routers, c.newRouter(pick(c.random, c.nodes...), nil, pick(c.random, 300*millisecond, time.Minute)))
 		c.scheduleRoutedOperation(c.routers[len(c.routers)-1])

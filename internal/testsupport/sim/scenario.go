@@ -36,6 +36,8 @@ type scenario struct {
 	machines string
 	// coreCounts, if set, gives the nodes different speeds and capacities.
 	coreCounts []int
+	// hasWeakLeaders makes every node a preferred leader, in proportion to its capacity.
+	hasWeakLeaders bool
 	// isOracleOff leaves the checks to the clients in load.go.
 	isOracleOff bool
 
@@ -47,6 +49,10 @@ type scenario struct {
 	keyedPercent, undatedPercent int
 	// paymentInterval is zero if no client uses transfers.
 	paymentInterval time.Duration
+	// ledgerInterval is zero unless the run has the payments of ledger_clients.go instead.
+	ledgerInterval time.Duration
+	// routesAllCredits keeps credits and payment steps out of the frames of peers.
+	routesAllCredits bool
 	// snapshotInterval applies only with payments.
 	snapshotInterval time.Duration
 
@@ -119,6 +125,10 @@ func drawScenario(random *rand.Rand) scenario {
 	s.options.RetainedLogBytes = pick(random, 64, 512, 1<<20)
 	s.options.RetainedLogBudgetBytes = pick(random, 128, 1<<20, 1<<20)
 	s.options.MaxIterationWeight = pick(random, 1, 1000, 1000)
+	s.options.ShardsPerTick = 1
+	if s.routerCount == 1 {
+		s.options.LargeWriteBytes = 1 // every Put passes the window
+	}
 	s.options.MaxPendingRequests = pick(random, 3, 1000, 1000, 1000)
 	if random.IntN(2) == 0 {
 		s.options.Mechanisms = planner.Mechanisms{MoveVotes: random.IntN(2) == 0, MoveLeaders: random.IntN(4) > 0, MoveReplicas: random.IntN(2) == 0}

@@ -5,7 +5,7 @@
 // requires progress, then heals everything and requires convergence. The invariants in
 // oracle.go are checked after every engine iteration, and linearizability at the end.
 // The archive has further ones, in archive_oracle.go, outcome_oracle.go and backups.go,
-// and history in history_oracle.go, history_clients.go and feed_clients.go.
+// and history in history_oracle.go, history_clients.go and feed_clients.go. Accounts have theirs in ledger_oracle.go.
 package sim
 
 import (
@@ -50,7 +50,10 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 			configureTrust(&s)
 		} else if isOnsetSeed(seed) {
 			c.configureOnset(&s)
+		} else if isLedgerSeed(seed) {
+			c.configureLedger(&s)
 		}
+		s.routesAllCredits = seed%otherCellSeedInterval == 0
 		if seed%upgradeSeedInterval == 0 {
 			configureUpgrade(&s)
 		}

@@ -28,6 +28,8 @@ func TestFixedSeeds(t *testing.T) {
 		"version set in a shard with outcomes", "version set in a shard with holds or transfers",
 		"replayed rejection", "canceled request in the log", "resolved as applied", "resolved as rejected", "resolved as canceled", "resolved as expired",
 		"transfer across shards", "credit failed", "repeated credit in the log",
+		"channel: credit completed", "channel: request in a peer's frame", "channel: request to the node itself",
+		"channel: overdue credit passed to the router", "channel: other credit passed to the router",
 		"void: hold_captured", "void: destination_not_found",
 		"payment canceled", "payment rejected", "payment voided", "payment expired", "payment credited", "payment refunded",
 		"append while an apply job is pending", "clock read from an earlier leader",

@@ -7,6 +7,7 @@ package sim
 //   - The savepoint that a leader keeps is the oracle's.
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -30,6 +31,7 @@ type observedSavepoint struct {
 	// surplus is the money in the keys and holds, less what Put, Delete and Add had created there.
 	surplus int64
 	transit paymentstate.ShardTransit
+	ledger  ledgerState
 }
 
 type observedChange struct {
@@ -41,9 +43,10 @@ type observedChange struct {
 func (o *shardOracle) observeSnapshots(index uint64, apply func()) {
 	c := o.cluster
 	number, supply, stateCount := o.store.GetSnapshotNumber(), c.moneySupply, c.countKeyStates()
+	ledger := ledgerState{expected: maps.Clone(o.ledger.expected)}
 	apply()
 	if o.store.GetSnapshotNumber() > number {
-		o.recordSavepoint()
+		o.recordSavepoint(ledger)
 		for reached := number + 1; reached <= o.store.GetSnapshotNumber(); reached++ {
 			c.checkSnapshotSum(reached)
 		}
@@ -60,11 +63,12 @@ func (c *cluster) countKeyStates() (count int) {
 	return count
 }
 
-func (o *shardOracle) recordSavepoint() {
+// recordSavepoint takes what the oracle expected of the ledger before the entry that has created the savepoint.
+func (o *shardOracle) recordSavepoint(ledger ledgerState) {
 	index, view := o.store.OpenSavepoint(o.store.GetSnapshotNumber())
 	defer view.Release()
 	o.store.ReleaseSavepoints()
-	saved := observedSavepoint{number: o.store.GetSnapshotNumber(), index: index, digest: view.Digest(), surplus: -o.moneySupply}
+	saved := observedSavepoint{number: o.store.GetSnapshotNumber(), index: index, digest: view.Digest(), surplus: -o.moneySupply, ledger: ledger.readView(view)}
 	view.Range(func(_, value []byte, _ uint64) bool {
 		saved.surplus += parseValue(value)
 		return true
@@ -94,13 +98,20 @@ func (o *shardOracle) findSavepoint(number uint64) *observedSavepoint {
 func (c *cluster) checkSnapshotSum(number uint64) {
 	var surplus int64
 	var transits []paymentstate.ShardTransit
+	var ledgers []ledgerState
 	for _, oracle := range c.shards[1:] {
 		saved := oracle.findSavepoint(number)
 		if saved == nil {
 			return
 		}
 		surplus, transits = surplus+saved.surplus, append(transits, saved.transit)
+		ledgers = append(ledgers, saved.ledger)
 	}
+	decidedAmount := c.checkAtomicity("a snapshot", ledgers)
+	if decidedAmount != 0 {
+		c.count("snapshot with a decided posting")
+	}
+	surplus += decidedAmount
 	records, err := kv.JoinTransfers(transits)
 	requireNoError("join the transfers of a snapshot", err)
 	for _, record := range records {

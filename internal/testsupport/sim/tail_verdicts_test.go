@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"bunting.example/wqkv/internal/core/command"
 	injection "bunting.example/wqkv/internal/daemon/fault"
 )
 
@@ -74,6 +75,11 @@ func TestOneStallMovesNoVoteAndReturnsNoLeadershipAtOnce(t *testing.T) {
 		initial := c.measureShare(victim)
 		c.limitReweights(0, func() {
 			victim.pauseCount++
+			// A takeover needs a write at the successor, which the random clients fail to send in a quarter of the stalls.
+			add := command.Command{Kind: command.Add, Add: command.AddArguments{Create: true, Delta: 1, MaxBalance: command.NoMaxBalance}}
+			for _, receiver := range c.nodes {
+				c.sendWithRetries(c.newOperation(c.addKey(c.shards[1]), add), receiver)
+			}
 			c.runFor(80 * millisecond)
 			victim.pauseCount--
 			c.runFor(100 * millisecond)

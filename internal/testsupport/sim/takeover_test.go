@@ -45,14 +45,6 @@ func (p *latencyProbe) measure(duration time.Duration) (read, write time.Duratio
 	return p.longestRead, p.longestWrite
 }
 
-func (n *node) pauseFor(duration time.Duration) {
-	n.pauseCount++
-	n.cluster.schedule(duration, func() {
-		n.pauseCount--
-		n.process.wake()
-	})
-}
-
 var onsetFaults = []struct {
 	name   string
 	inject func(*node)

@@ -191,7 +191,7 @@ func (d *archiveDownload) retryFiles(ctx context.Context, files []archiveFile) (
 // runPass asks each node at most once for each of files.
 func (d *archiveDownload) runPass(ctx context.Context, files []archiveFile, passIndex int) (failures []fileFailure, err error) {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(shardParallelism)
+	group.SetLimit(d.getDownloadLimit())
 	for index, file := range files {
 		group.Go(func() error {
 			if ctx.Err() != nil {

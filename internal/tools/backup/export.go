@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -15,31 +14,28 @@ import (
 
 // ExportSummary describes the rows that VisitRows passed on.
 type ExportSummary struct {
-	RowCount    int64       `json:"rows"`
-	Consistency Consistency `json:"consistency"`
+	RowCount int64 `json:"rows"`
+	// AccountCount of the rows are accounts.
+	AccountCount int64       `json:"accounts,omitempty"`
+	Consistency  Consistency `json:"consistency"`
 	// Cursor is that of the feed after the rows. It is empty while history is off.
 	Cursor string `json:"cursor,omitempty"`
 	*Totals
-	// heldByKey has the amounts of Totals.Held and Totals.InTransit under the keys that they were debited from.
-	heldByKey amountsByKey
+	// heldByKey has the amounts of Totals.Held and Totals.InTransit by key.
+	heldByKey bulk.Sums
 }
 
-// amountsByKey has no zero amounts.
-type amountsByKey map[string]*bulk.Sum
-
-func (a amountsByKey) addRecord(record kv.Record) {
-	if record.Amount == 0 {
-		return
-	}
-	if a[string(record.From)] == nil {
-		a[string(record.From)] = &bulk.Sum{}
-	}
-	a[string(record.From)].AddAmount(record.Amount)
-}
+// RowVisitor must not retain its arguments.
+type RowVisitor = func(key, value []byte) error
 
 // VisitRows calls visit with each key that starts with prefix, in hash order.
-func (s *Source) VisitRows(ctx context.Context, prefix string, progress bulk.Progress, visit func(key, value []byte) error) (ExportSummary, error) {
-	summary := ExportSummary{heldByKey: amountsByKey{}}
+func (s *Source) VisitRows(ctx context.Context, prefix string, progress bulk.Progress, visit RowVisitor) (ExportSummary, error) {
+	return s.VisitRowsAndAccounts(ctx, prefix, progress, visit, func(_, _ []byte) error { return nil })
+}
+
+// VisitRowsAndAccounts also calls visitAccount with each account, in hash order and some time after its row. The value is an encoded command.Account.
+func (s *Source) VisitRowsAndAccounts(ctx context.Context, prefix string, progress bulk.Progress, visit, visitAccount RowVisitor) (ExportSummary, error) {
+	summary := ExportSummary{heldByKey: bulk.Sums{}}
 	shards := make([]shardContent, s.Router.GetMap().CountDataShards())
 	visitRow := func(key, value []byte) error {
 		summary.RowCount++
@@ -51,12 +47,20 @@ func (s *Source) VisitRows(ctx context.Context, prefix string, progress bulk.Pro
 			progress("exporting", float64(index)/float64(len(shards)))
 			shards[index] = shardContent{}
 			reader := shardReader{Source: s, snapshot: taken, index: index, rowPrefix: &prefix}
-			holds, err := reader.visitShardRows(ctx, &shards[index], visitRow)
+			records, err := reader.visitShardRows(ctx, &shards[index], visitRow)
 			if err != nil {
 				return err
 			}
-			for _, hold := range holds {
-				summary.heldByKey.addRecord(hold)
+			for _, record := range records {
+				if record.Amount != 0 {
+					summary.heldByKey.AddAmount(string(record.From), record.Amount)
+				}
+				if key, account, ok := record.GetAccount(); ok {
+					summary.AccountCount++
+					if err := visitAccount(key, account.AppendTo(nil)); err != nil {
+						return err
+					}
+				}
 			}
 		}
 		return nil
@@ -66,26 +70,22 @@ func (s *Source) VisitRows(ctx context.Context, prefix string, progress bulk.Pro
 	}
 	progress("exporting", 1)
 	summary.Cursor = formatCursor(s.getMap(), shards)
-	totals, transfers, err := joinShards(shards, prefix)
-	summary.Totals = totals
-	for _, transfer := range transfers {
-		if bytes.HasPrefix(transfer.From, []byte(prefix)) {
-			summary.heldByKey.addRecord(transfer)
-		}
-	}
+	joined, err := joinShards(shards, prefix, s.getMap().DefaultAsset)
+	summary.Totals = joined.totals
+	summary.heldByKey.AddSums(joined.transitByKey)
 	if _, ok := errors.AsType[*payment.UnmatchedLinksError](err); ok && s.NoSnapshot {
 		return summary, nil // shards that are read at different times need not agree
 	}
 	return summary, err
 }
 
-// visitShardRows visits each row once, and returns the shard's holds.
-func (r *shardReader) visitShardRows(ctx context.Context, content *shardContent, visit func(key, value []byte) error) (holds []kv.Record, err error) {
+// visitShardRows visits each row once, and returns the shard's records.
+func (r *shardReader) visitShardRows(ctx context.Context, content *shardContent, visit RowVisitor) (records []kv.Record, err error) {
 	var cursor rowCursor
 	err = r.readShard(ctx, func(stream func(partVisitor) error) error {
 		// Without a snapshot a retry reads a later state, and the feed must also cover the rows of the first.
 		*content = shardContent{history: content.history}
-		holds = nil
+		records = nil
 		return stream(func(part *wqkvv1.ShardPart) error {
 			for _, entry := range part.Entries {
 				if !cursor.advanceTo(entry.Key) {
@@ -95,13 +95,13 @@ func (r *shardReader) visitShardRows(ctx context.Context, content *shardContent,
 					return err
 				}
 			}
-			return errors.Join(content.addPart(part), visitRecords(part.Records, func(hold kv.Record) error {
-				holds = append(holds, hold)
+			return errors.Join(content.addPart(part), visitRecords(part.Records, func(record kv.Record) error {
+				records = append(records, record)
 				return nil
 			}))
 		})
 	})
-	return holds, err
+	return records, err
 }
 
 // rowCursor lets a retry skip the rows that were visited. A count would not do: without a snapshot, the retry can have other rows.

@@ -118,7 +118,8 @@ func sumShards(t *testing.T, c *storetest.Cluster, repeatsProofs bool) *Totals {
 			requireNoError(t, contents[index].addPart(part))
 		}
 	}
-	totals, _, err := joinShards(contents, "")
+	joined, err := joinShards(contents, "", "")
+	totals := joined.totals
 	requireNoError(t, err)
 	return totals
 }

@@ -50,6 +50,8 @@ type Manifest struct {
 	// RequiresFirstSend means that the backup may lack the outcome of an idempotency key that has no first_sent_at.
 	RequiresFirstSend bool            `json:"requires_first_sent_at,omitempty"`
 	Archive           *ArchiveSummary `json:"archive,omitempty"`
+	// DefaultAsset is the copied cluster's setting.
+	DefaultAsset string `json:"default_asset,omitempty"`
 	// Cursor is that of the copied cluster's feed after the backup. It is absent while history is off, and in a salvage.
 	Cursor string `json:"cursor,omitempty"`
 	// Checksum is the SHA-256 of the manifest's compact JSON with an empty Checksum. It identifies the backup.

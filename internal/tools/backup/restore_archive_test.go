@@ -14,6 +14,7 @@ import (
 	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/historyfile"
+	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/router"
 	"bunting.example/wqkv/internal/router/routertest"
 	"bunting.example/wqkv/internal/testsupport/kvtest"
@@ -25,8 +26,12 @@ const archiveTimeMs = 5_000_000
 
 // buildArchivedBackup returns a backup of one shard whose files fill several batches for each of two shards.
 func buildArchivedBackup(t *testing.T, idempotencyPrefix string) (*Backup, []archive.Record) {
+	return buildBackupOfSize(t, idempotencyPrefix, 9000)
+}
+
+func buildBackupOfSize(t *testing.T, idempotencyPrefix string, recordCount int) (*Backup, []archive.Record) {
 	source := kvtest.NewShard()
-	for index := range 9000 {
+	for index := range recordCount {
 		source.Execute(kvtest.WithKey(fmt.Sprint(idempotencyPrefix, index), kvtest.BuildAdd(fmt.Sprint("account/", index%100), 1)))
 		if index%3000 == 2999 {
 			source.ArchiveTail(archiveTimeMs + int64(index))
@@ -57,6 +62,8 @@ type restoringCluster struct {
 	// editResult may change the answer to the call with that number, counted from 1.
 	editResult func(callNumber int, result *command.Result)
 	callCount  int
+	// refusedCalls are the numbers of those that find a full tail.
+	refusedCalls []int
 	// batches has those of the counted calls. The router sends one again if its answer is late.
 	batches map[string]bool
 	// nodes are those of the latest connect. A late copy that reaches an earlier node is executed, and not counted.
@@ -87,6 +94,11 @@ func (c *restoringCluster) connect(t *testing.T) {
 			var request command.Command
 			if err := request.Decode(call.Request.Body); err != nil {
 				t.Error(err)
+			}
+			if slices.Contains(c.refusedCalls, c.callCount+1) {
+				c.callCount++
+				call.Reply(command.Result{Status: command.StatusExhausted, Refusal: command.RefusalResourceLimit})
+				return
 			}
 			shard := c.shards[call.Request.Shard-1]
 			result := shard.Execute(request)
@@ -169,6 +181,19 @@ func TestRepeatedRestoreAddsEachArchivedRecordOnce(t *testing.T) {
 	}
 }
 
+func TestRestoreRepeatsTheBatchesBehindOneThatWasRefused(t *testing.T) {
+	b, expected := buildBackupOfSize(t, "write ", 45_000)
+	c := startRestoringCluster(t)
+	c.refusedCalls = []int{2*maxPendingBatches - 3, 3 * maxPendingBatches}
+	requireNoError(t, b.restoreArchive(t.Context(), c.Cluster))
+	c.expectRecords(t, expected)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.callCount <= slices.Max(c.refusedCalls) {
+		t.Errorf("the restore took %d calls, expected it to meet each refusal", c.callCount)
+	}
+}
+
 func TestConcurrentRestoresAddEachArchivedRecordOnce(t *testing.T) {
 	b, expected := buildArchivedBackup(t, "write ")
 	c := startRestoringCluster(t)
@@ -181,6 +206,21 @@ func TestConcurrentRestoresAddEachArchivedRecordOnce(t *testing.T) {
 		})
 	}
 	runs.Wait()
+	c.expectRecords(t, expected)
+}
+
+func TestEachOfTheMostShardsHasItsOwnStream(t *testing.T) {
+	b, expected := buildBackupOfSize(t, "write ", 6000)
+	c := startRestoringCluster(t)
+	// The two files become those of two old shards whose streams agree in their low 16 bits.
+	both := b.shards[0]
+	b.shards = make([]verifiedShard, placement.MaxShardCount)
+	for index, file := range slices.Collect(both.catalogs.IterateFiles) {
+		shard := &b.shards[(index+1)*len(b.shards)/2-1]
+		shard.catalogs = both.catalogs
+		shard.catalogs.DropFile(file.Name)
+	}
+	requireNoError(t, b.restoreArchive(t.Context(), c.Cluster))
 	c.expectRecords(t, expected)
 }
 

@@ -2,15 +2,19 @@ package backup
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
 	"maps"
+	"math"
 	"os"
 	"slices"
 
+	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/tools/bulk"
 )
 
 const (
@@ -23,40 +27,56 @@ const (
 // RowSpool keeps the rows of an export in a file until the last shard is read. Only then is it known what each key
 // has in transit, and that no lost snapshot makes the export start again.
 type RowSpool struct {
-	file    *os.File
+	files   SpoolFiles
 	summary ExportSummary
 }
 
-// SpoolRows replaces the content of file by the rows that read passes to visit, as VisitRows does.
-func SpoolRows(file *os.File, read func(visit func(key, value []byte) error) (ExportSummary, error)) (*RowSpool, error) {
-	if err := file.Truncate(0); err != nil {
+// SpoolFiles have the same format. The accounts have their own, because those of a shard arrive after all its rows.
+type SpoolFiles struct{ Rows, Accounts *os.File }
+
+// SpoolRows replaces the content of files by what read passes to its arguments, as VisitRowsAndAccounts does.
+func SpoolRows(files SpoolFiles, read func(visit, visitAccount RowVisitor) (ExportSummary, error)) (*RowSpool, error) {
+	if err := errors.Join(files.Rows.Truncate(0), files.Accounts.Truncate(0)); err != nil {
 		return nil, err
 	}
-	output := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), spoolBufferBytes)
-	summary, err := read(func(key, value []byte) error {
-		row := binary.LittleEndian.AppendUint32(output.AvailableBuffer(), uint32(len(key)))
-		row = binary.LittleEndian.AppendUint32(row, uint32(len(value)))
-		_, err := output.Write(append(append(row, key...), value...))
-		return err
-	})
+	rows, accounts := newSpoolWriter(files.Rows), newSpoolWriter(files.Accounts)
+	summary, err := read(rows.writeRow, accounts.writeRow)
 	if err != nil {
 		return nil, err
 	}
-	return &RowSpool{file: file, summary: summary}, output.Flush()
+	return &RowSpool{files: files, summary: summary}, errors.Join(rows.Flush(), accounts.Flush())
 }
 
-// VisitRows calls visit with each row, in hash order; it must not retain key or value. held is what the key has on hold or in transit, as a decimal integer.
-// A key that was deleted after such a debit gets a row with the value 0, so that the rows add up to the summary's Sum.
-func (s *RowSpool) VisitRows(visit func(key, value []byte, held string) error) (ExportSummary, error) {
-	if _, err := s.file.Seek(0, io.SeekStart); err != nil {
-		return s.summary, err
-	}
+type spoolWriter struct{ *bufio.Writer }
+
+func newSpoolWriter(file *os.File) spoolWriter {
+	return spoolWriter{bufio.NewWriterSize(io.NewOffsetWriter(file, 0), spoolBufferBytes)}
+}
+
+func (w spoolWriter) writeRow(key, value []byte) error {
+	row := binary.LittleEndian.AppendUint32(w.AvailableBuffer(), uint32(len(key)))
+	row = binary.LittleEndian.AppendUint32(row, uint32(len(value)))
+	_, err := w.Write(append(append(row, key...), value...))
+	return err
+}
+
+func newSpoolReader(file *os.File) *bufio.Reader {
+	return bufio.NewReaderSize(io.NewSectionReader(file, 0, math.MaxInt64), spoolBufferBytes)
+}
+
+// HasAccounts reports whether any row is an account.
+func (s *RowSpool) HasAccounts() bool { return s.summary.AccountCount > 0 }
+
+// VisitRows calls visit with each row, in hash order; it must not retain the row.
+// A key that was deleted while it had money held or in transit gets a row with the value 0, so that the rows add up to the summary's Sum.
+func (s *RowSpool) VisitRows(visit func(bulk.ExportRow) error) (ExportSummary, error) {
+	accounts := accountCursor{input: newSpoolReader(s.files.Accounts)}
 	summary, heldByKey := s.summary, maps.Clone(s.summary.heldByKey)
 	hashKey := func(key string) uint64 { return command.HashKey([]byte(key)) }
 	heldKeys := slices.SortedFunc(maps.Keys(heldByKey), func(a, b string) int {
 		return cmp.Or(cmp.Compare(hashKey(a), hashKey(b)), cmp.Compare(a, b))
 	})
-	for input := bufio.NewReaderSize(s.file, spoolBufferBytes); ; {
+	for input := newSpoolReader(s.files.Rows); ; {
 		key, value, err := readSpooledRow(input)
 		isAtEnd := errors.Is(err, io.EOF)
 		if err != nil && !isAtEnd {
@@ -68,7 +88,7 @@ func (s *RowSpool) VisitRows(visit func(key, value []byte, held string) error) (
 				continue
 			}
 			summary.RowCount++
-			if err := visit([]byte(heldKeys[0]), []byte("0"), held.String()); err != nil {
+			if err := visit(bulk.ExportRow{Key: []byte(heldKeys[0]), Value: []byte("0"), Held: held.String()}); err != nil {
 				return summary, err
 			}
 		}
@@ -80,10 +100,47 @@ func (s *RowSpool) VisitRows(visit func(key, value []byte, held string) error) (
 			held = amount.String()
 			delete(heldByKey, string(key))
 		}
-		if err := visit(key, value, held); err != nil {
+		account, err := accounts.findAccount(key)
+		if err == nil {
+			err = visit(bulk.ExportRow{Key: key, Value: value, Held: held, Account: account})
+		}
+		if err != nil {
 			return summary, err
 		}
 	}
+}
+
+// accountCursor reads the spooled accounts in step with the rows.
+type accountCursor struct {
+	input *bufio.Reader
+	// key and value are those of the first account that no row has passed. key is nil if that is not read yet.
+	key, value []byte
+	isAtEnd    bool
+}
+
+// findAccount returns nil for a plain key. The keys must ascend by hash, and then by their bytes.
+// Without a snapshot, an account may lack its row.
+func (c *accountCursor) findAccount(key []byte) (_ *command.Account, err error) {
+	for !c.isAtEnd {
+		if c.key == nil {
+			c.key, c.value, err = readSpooledRow(c.input)
+			c.isAtEnd = errors.Is(err, io.EOF)
+			if c.isAtEnd {
+				break
+			} else if err != nil {
+				return nil, err
+			}
+		}
+		order := cmp.Or(cmp.Compare(command.HashKey(c.key), command.HashKey(key)), bytes.Compare(c.key, key))
+		if order > 0 {
+			break
+		}
+		c.key = nil
+		if order == 0 {
+			return new(command.ReadAccount(new(codec.NewReader(c.value)))), nil
+		}
+	}
+	return nil, nil
 }
 
 // readSpooledRow returns slices that are valid until the next read of input, or io.EOF after the last row.

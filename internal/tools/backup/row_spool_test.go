@@ -10,15 +10,18 @@ import (
 	"testing"
 
 	"bunting.example/wqkv/internal/core/command"
-	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/tools/bulk"
 )
 
 func TestSpoolJoinsRowsAndHeldAmountsInHashOrder(t *testing.T) {
-	file, err := os.Create(filepath.Join(t.TempDir(), "spool"))
-	if err != nil {
-		t.Fatal(err)
+	var files SpoolFiles
+	var err error
+	for _, file := range []**os.File{&files.Rows, &files.Accounts} {
+		if *file, err = os.Create(filepath.Join(t.TempDir(), "spool")); err != nil {
+			t.Fatal(err)
+		}
+		defer (*file).Close()
 	}
-	defer file.Close()
 	var keys []string
 	for index := range 60 {
 		keys = append(keys, fmt.Sprint("account/", index))
@@ -29,15 +32,20 @@ func TestSpoolJoinsRowsAndHeldAmountsInHashOrder(t *testing.T) {
 	// The second attempt is shorter, and must leave nothing of the first.
 	for _, valueBytes := range []int{command.MaxValueBytes, command.MaxValueBytes / 2} {
 		expected = nil
-		spool, err = SpoolRows(file, func(visit func(key, value []byte) error) (ExportSummary, error) {
-			summary := ExportSummary{heldByKey: amountsByKey{}}
+		spool, err = SpoolRows(files, func(visit, visitAccount RowVisitor) (ExportSummary, error) {
+			summary := ExportSummary{heldByKey: bulk.Sums{}}
 			for index, key := range keys {
 				// The first and the last key are deleted, and have money on hold.
 				isDeleted, held, value := index%3 != 1, int64((index+1)%4), strings.Repeat("x", valueBytes)
 				if index == len(keys)-1 {
 					held = 9
 				}
-				summary.heldByKey.addRecord(kv.Record{From: []byte(key), Amount: held})
+				if held != 0 {
+					summary.heldByKey.AddAmount(key, held)
+				}
+				if index%2 == 0 { // without a snapshot, an account can lack its row
+					err = cmp.Or(err, visitAccount([]byte(key), (&command.Account{Asset: "USD"}).AppendTo(nil)))
+				}
 				if isDeleted {
 					value = "0"
 				} else {
@@ -45,7 +53,7 @@ func TestSpoolJoinsRowsAndHeldAmountsInHashOrder(t *testing.T) {
 					err = cmp.Or(err, visit([]byte(key), []byte(value)))
 				}
 				if !isDeleted || held != 0 {
-					expected = append(expected, fmt.Sprintln(key, len(value), held))
+					expected = append(expected, fmt.Sprintln(key, len(value), held, !isDeleted && index%2 == 0))
 				}
 			}
 			return summary, err
@@ -55,8 +63,8 @@ func TestSpoolJoinsRowsAndHeldAmountsInHashOrder(t *testing.T) {
 		}
 	}
 	var actual []string
-	summary, err := spool.VisitRows(func(key, value []byte, held string) error {
-		actual = append(actual, fmt.Sprintln(string(key), len(value), held))
+	summary, err := spool.VisitRows(func(row bulk.ExportRow) error {
+		actual = append(actual, fmt.Sprintln(string(row.Key), len(row.Value), row.Held, row.Account != nil))
 		return nil
 	})
 	if err != nil || !slices.Equal(actual, expected) || summary.RowCount != int64(len(expected)) {

@@ -71,3 +71,32 @@ func TestSalvageOfMinorityWithStoredReadThresholdIsIncomplete(t *testing.T) {
 		}
 	}
 }
+
+// n1 and n2 have a map from before the name n3 was reused, so their table calls the removed node n3 too.
+// The successor has lost state until it has caught up, and from then on its log is ahead of every table with the removed node.
+func TestSalvageDoesNotCountSuccessorForRemovedNamesake(t *testing.T) {
+	buildMembers := func(names ...string) (members []*wqkvv1.Member) {
+		for _, name := range names {
+			members = append(members, &wqkvv1.Member{Node: name, Votes: 1})
+		}
+		return members
+	}
+	oldMembers, newMembers := buildMembers("n1", "n2", "n3", "n4", "n5"), buildMembers("n3", "n4", "n5", "n6", "n7")
+	for name, successor := range map[string]*wqkvv1.ShardStatus{
+		"empty":       {Recovering: true, LostState: true},
+		"catching up": {Recovering: true, LostState: true, Members: oldMembers, Term: 2, LastTerm: 2, LastIndex: 5, AppliedIndex: 5},
+		"caught up":   {Members: newMembers, Term: 2, LastTerm: 2, LastIndex: 20, AppliedIndex: 20},
+	} {
+		successor.ReadThreshold = 3
+		successor.WriteThreshold = 3
+		replicas := []reportedReplica{{successor, &placement.Node{Name: "n3"}}}
+		for _, member := range oldMembers[:2] {
+			replicas = append(replicas, reportedReplica{&wqkvv1.ShardStatus{
+				Members: oldMembers, ReadThreshold: 3, WriteThreshold: 3, Term: 2, LastTerm: 2, LastIndex: 9, AppliedIndex: 9,
+			}, &placement.Node{Name: member.Node}})
+		}
+		if chooseReplica(replicas).isComplete {
+			t.Errorf("beside a successor that is %s, isComplete is true, expected false", name)
+		}
+	}
+}

@@ -1,97 +1,101 @@
 package backup
 
 import (
-	"bytes"
-	"cmp"
-
-	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
-	"bunting.example/wqkv/internal/core/feedcursor"
-	"bunting.example/wqkv/internal/core/kv"
-	"bunting.example/wqkv/internal/core/payment"
-	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/tools/bulk"
 )
 
-// Totals are the money in a snapshot, as decimal integers.
-type Totals struct {
+// Amounts are money in a snapshot, as decimal integers.
+type Amounts struct {
 	// Balances is the sum of the values that are integers.
 	Balances string `json:"balances"`
 	Held     string `json:"held"`
-	// InTransit is debited and not yet credited.
+	// InTransit is what payments that can no longer be lost have yet to add to the other two.
 	InTransit string `json:"in_transit"`
 	Sum       string `json:"sum"`
 }
 
-// shardContent is what remains in memory of one shard after its parts have been passed on.
-type shardContent struct {
-	balances, held bulk.Sum
-	transit        payment.ShardTransit
-	writtenOff     []*wqkvv1.InDoubtTransfer
-	encodedCatalog []byte
-	// history is nil if the shard's is off.
-	history *wqkvv1.ShardHistory
+// Totals are the Amounts of all keys, whatever their assets.
+type Totals struct {
+	Amounts
+	// Assets divides them by asset. It is absent without accounts. Plain keys count under default_asset, even if that is empty.
+	Assets map[string]Amounts `json:"assets,omitempty"`
 }
 
-func (c *shardContent) addPart(part *wqkvv1.ShardPart) error {
-	for _, entry := range part.Entries {
-		c.balances.AddValue(entry.Value)
-	}
-	c.encodedCatalog = append(c.encodedCatalog, part.ArchiveCatalog...)
-	c.history = cmp.Or(c.history, part.History)
-	c.writtenOff = append(c.writtenOff, part.WrittenOff...)
-	if err := c.transit.AppendPart(payment.ShardTransit{Links: part.Links, Transfers: part.Transfers, Proofs: part.LinkProofs, Suspensions: part.Suspensions}); err != nil {
-		return err
-	}
-	return visitRecords(part.Records, func(record kv.Record) error {
-		c.held.AddAmount(record.Amount)
-		return nil
-	})
+// plainAsset stands for that of the keys that are no accounts.
+const plainAsset = ""
+
+type amountSums struct{ balances, held, inTransit bulk.Sum }
+
+func (s *amountSums) addSums(other *amountSums) {
+	s.balances.AddSum(&other.balances)
+	s.held.AddSum(&other.held)
+	s.inTransit.AddSum(&other.inTransit)
 }
 
-// formatCursor returns the cursor from which the feed continues shards, or "" unless all have history.
-func formatCursor(clusterMap *placement.Map, shards []shardContent) string {
-	points := make([]feedcursor.Point, len(shards))
-	for index := range shards {
-		if shards[index].history == nil {
-			return ""
-		}
-		points[index] = feedcursor.Point{Position: shards[index].history.Position, Sum: shards[index].history.Sum}
-	}
-	return feedcursor.FormatSnapshot(clusterMap.ClusterID, points)
-}
-
-func visitRecords(encoded []byte, visit func(kv.Record) error) error {
-	for len(encoded) > 0 {
-		record, rest, err := kv.CutRecord(encoded)
-		if err == nil {
-			err = visit(record)
-		}
-		if err != nil {
-			return err
-		}
-		encoded = rest
-	}
-	return nil
-}
-
-// joinShards returns the totals of all data shards and the records of their unsettled transfers.
-// An amount in transit counts if the key that it was debited from starts with prefix.
-func joinShards(shards []shardContent, prefix string) (*Totals, []kv.Record, error) {
-	var balances, held, inTransit, sum bulk.Sum
-	transits := make([]payment.ShardTransit, len(shards))
-	for index := range shards {
-		balances.AddSum(&shards[index].balances)
-		held.AddSum(&shards[index].held)
-		transits[index] = shards[index].transit
-	}
-	records, err := kv.JoinTransfers(transits)
-	for _, record := range records {
-		if bytes.HasPrefix(record.From, []byte(prefix)) {
-			inTransit.AddAmount(record.Amount)
-		}
-	}
-	for _, part := range []*bulk.Sum{&balances, &held, &inTransit} {
+func (s *amountSums) formatAmounts() Amounts {
+	var sum bulk.Sum
+	for _, part := range []*bulk.Sum{&s.balances, &s.held, &s.inTransit} {
 		sum.AddSum(part)
 	}
-	return &Totals{balances.String(), held.String(), inTransit.String(), sum.String()}, records, err
+	return Amounts{s.balances.String(), s.held.String(), s.inTransit.String(), sum.String()}
+}
+
+// moneyTally sums by asset. A value or a hold does not show its key's asset, so it counts as plain until moveToAccount. The zero value is empty.
+type moneyTally struct {
+	plain   amountSums
+	byAsset map[string]*amountSums
+}
+
+func (t *moneyTally) getAmounts(asset string) *amountSums {
+	if asset == plainAsset {
+		return &t.plain
+	}
+	if t.byAsset == nil {
+		t.byAsset = map[string]*amountSums{}
+	}
+	if t.byAsset[asset] == nil {
+		t.byAsset[asset] = &amountSums{}
+	}
+	return t.byAsset[asset]
+}
+
+func (t *moneyTally) moveToAccount(account command.Account) {
+	sums := t.getAmounts(account.Asset)
+	sums.balances.AddAmount(account.Balance)
+	sums.held.AddAmount(account.HeldAmount)
+	t.plain.balances.SubtractAmount(account.Balance)
+	t.plain.held.SubtractAmount(account.HeldAmount)
+}
+
+func (t *moneyTally) addTally(other *moneyTally) {
+	t.plain.addSums(&other.plain)
+	for asset, sums := range other.byAsset {
+		t.getAmounts(asset).addSums(sums)
+	}
+}
+
+func (t *moneyTally) buildTotals(defaultAsset string) *Totals {
+	var all amountSums
+	all.addSums(&t.plain)
+	for _, sums := range t.byAsset {
+		all.addSums(sums)
+	}
+	totals := &Totals{Amounts: all.formatAmounts()}
+	if len(t.byAsset) == 0 {
+		return totals
+	}
+	totals.Assets = map[string]Amounts{}
+	for asset, sums := range t.byAsset {
+		totals.Assets[asset] = sums.formatAmounts()
+	}
+	if t.plain.formatAmounts() != new(amountSums).formatAmounts() {
+		var merged amountSums
+		merged.addSums(&t.plain)
+		if accounts, ok := t.byAsset[defaultAsset]; ok {
+			merged.addSums(accounts)
+		}
+		totals.Assets[defaultAsset] = merged.formatAmounts()
+	}
+	return totals
 }

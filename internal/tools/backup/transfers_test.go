@@ -120,7 +120,7 @@ func TestOpenReadsPartsAboveFourMiB(t *testing.T) {
 
 // rewriteDoubtedOutcomes saves only the transfers in doubt, as applied.
 func rewriteDoubtedOutcomes(t *testing.T, output *outputDirectory, manifest *Manifest, contents []shardContent) {
-	_, _, err := joinShards(contents, "")
+	_, err := joinShards(contents, "", "")
 	unmatched, _ := errors.AsType[*payment.UnmatchedLinksError](err)
 	*manifest.Transfers, err = output.writeShardFile(transfersName, func(write partVisitor) error {
 		for _, doubted := range unmatched.InDoubt {

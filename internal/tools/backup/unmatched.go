@@ -19,6 +19,8 @@ type Unmatched struct {
 	Links []payment.UnmatchedLink `json:"links"`
 	// MissingShards had no replica during a salvage, and are empty in the backup.
 	MissingShards []int `json:"missing_shards,omitempty"`
+	// HasUncheckedPayments means that the shards were not read in one snapshot, and have had accounts or payments with several legs.
+	HasUncheckedPayments bool `json:"unchecked_payments,omitempty"`
 	// MisreadCount is the part of CreditOnlyCount that Open attributes to misread proofs; see package migrate. No manifest file has it.
 	MisreadCount int `json:"misread,omitempty"`
 }
@@ -32,6 +34,17 @@ func summarizeUnmatched(links []payment.UnmatchedLink) *Unmatched {
 }
 
 func (u *Unmatched) String() string {
+	const doubt = "the backup may have only a part of a payment with several legs or of an account's payment, because its shards were copied at different times"
+	switch {
+	case !u.HasUncheckedPayments:
+		return u.describeLinksAndShards()
+	case u.LinkCount == 0 && len(u.MissingShards) == 0:
+		return doubt
+	}
+	return u.describeLinksAndShards() + ". Also, " + doubt
+}
+
+func (u *Unmatched) describeLinksAndShards() string {
 	disagreement := fmt.Sprintf("the backup does not conserve money, because the two ends of %d links between shards disagree: %s; %s lists the links",
 		u.LinkCount, u.DescribeCounts(), manifestName)
 	if len(u.MissingShards) > 0 {

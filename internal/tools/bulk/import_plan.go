@@ -1,6 +1,6 @@
 package bulk
 
-// An import that overwrites or recreates keys can undo what clients did after an earlier run of the same file. Each shard
+// An import that overwrites or creates keys can undo what clients did after an earlier run of the same file. Each shard
 // therefore records the first run, with its own version at that time, before any row is written. See journal/k10-totals-and-truncated-imports.md.
 
 import (
@@ -22,10 +22,12 @@ type ImportOptions struct {
 	Overwrite bool
 	// RecreateDeleted writes deleted keys, in the file's first run with this option. It implies CreateAbsent.
 	RecreateDeleted bool
-	// CreateAbsent writes a missing key without a tombstone, even if it may have been deleted.
+	// CreateAbsent writes a missing key without a tombstone, even if it may have been deleted before the file's first run with this option.
 	CreateAbsent bool
 	// IsNewRun makes this run count as the first.
 	IsNewRun bool
+	// HasAccounts means that some row is an account.
+	HasAccounts bool
 }
 
 // RowDigest identifies a set of rows, in any order and file format. Shards store IDs that derive from it, so it must never change.
@@ -33,6 +35,8 @@ type RowDigest uint64
 
 // AddRow adds a row whose key is not in the set yet.
 func (d *RowDigest) AddRow(key, value []byte) { *d += RowDigest(xxh3.HashSeed(value, xxh3.Hash(key))) }
+
+const createAbsentFlag = "create-absent"
 
 // buildRunID keeps the runs with different flags apart: a file's first --recreate-deleted usually follows a run without it.
 func (d RowDigest) buildRunID(flag string) command.ImportRunID {
@@ -53,20 +57,28 @@ func (c Cluster) BeginImport(ctx context.Context, digest RowDigest, options Impo
 	if !c.Router.GetMap().Supports(protocol.Version5) {
 		const cause = "the cluster is at protocol version 4, which %s. Finish the upgrade, or pass %s"
 		switch {
+		case options.HasAccounts:
+			return nil, buildPreconditionError("the cluster is at protocol version 4, which has no accounts; finish the upgrade")
 		case !createsAbsent:
-			return nil, buildPreconditionError(cause, "cannot tell a new key from a deleted one", "--create-absent to create both")
-		case (options.Overwrite || options.RecreateDeleted) && !options.IsNewRun:
+			return nil, buildPreconditionError(cause, "cannot tell a new key from a deleted one", "--create-absent --new-run to create both")
+		case !options.IsNewRun:
 			return nil, buildPreconditionError(cause, "cannot tell a repeated import from a first one", "--new-run to undo any later write")
 		}
 		return c.BuildUniformPlan(command.ImportArguments{Overwrite: options.Overwrite, Create: options.RecreateDeleted}), nil
 	}
-	arguments := command.ImportArguments{Overwrite: options.Overwrite, Absent: command.AbsentRefused}
+	plan := c.BuildUniformPlan(command.ImportArguments{Overwrite: options.Overwrite, Absent: command.AbsentRefused})
 	if createsAbsent {
-		arguments.Absent = command.AbsentCreated
+		runs, err := c.beginRun(ctx, digest.buildRunID(createAbsentFlag), options.IsNewRun, command.TrackingBegins)
+		if err != nil {
+			return nil, err
+		}
+		for index, run := range runs {
+			plan[index].Absent = command.AbsentCreated
+			plan[index].TrackedStartVersion = run.startVersion
+		}
 	}
-	plan := c.BuildUniformPlan(arguments)
 	if options.Overwrite {
-		runs, err := c.beginRun(ctx, digest.buildRunID("overwrite"), options.IsNewRun)
+		runs, err := c.beginRun(ctx, digest.buildRunID("overwrite"), options.IsNewRun, command.TrackingUnused)
 		if err != nil {
 			return nil, err
 		}
@@ -75,7 +87,7 @@ func (c Cluster) BeginImport(ctx context.Context, digest RowDigest, options Impo
 		}
 	}
 	if options.RecreateDeleted {
-		runs, err := c.beginRun(ctx, digest.buildRunID("recreate-deleted"), options.IsNewRun)
+		runs, err := c.beginRun(ctx, digest.buildRunID("recreate-deleted"), options.IsNewRun, command.TrackingUnused)
 		if err != nil {
 			return nil, err
 		}
@@ -86,6 +98,19 @@ func (c Cluster) BeginImport(ctx context.Context, digest RowDigest, options Impo
 	return plan, nil
 }
 
+// EndImport lets the shards stop tracking deletions. Every row must have been answered, so that each key has a flag or a tombstone.
+func (c Cluster) EndImport(ctx context.Context, digest RowDigest, plan ImportPlan) error {
+	if plan[0].Absent != command.AbsentCreated {
+		return nil
+	}
+	_, err := c.sendBeginImport(ctx, func(index int) command.BeginImportArguments {
+		return command.BeginImportArguments{
+			RunID: digest.buildRunID(createAbsentFlag), ExpectedStartVersion: plan[index].TrackedStartVersion, Tracking: command.TrackingEnds,
+		}
+	})
+	return err
+}
+
 // shardRun is a run as one shard has recorded it.
 type shardRun struct {
 	// startVersion is never 0.
@@ -94,7 +119,7 @@ type shardRun struct {
 }
 
 // beginRun records the run on every shard that lacks it or, with isNewRun, on all.
-func (c Cluster) beginRun(ctx context.Context, id command.ImportRunID, isNewRun bool) ([]shardRun, error) {
+func (c Cluster) beginRun(ctx context.Context, id command.ImportRunID, isNewRun bool, tracking command.DeletionTracking) ([]shardRun, error) {
 	inspection := command.BeginImportArguments{RunID: id, IsInspection: true}
 	inspected, err := c.sendBeginImport(ctx, func(int) command.BeginImportArguments { return inspection })
 	if err != nil {
@@ -104,12 +129,14 @@ func (c Cluster) beginRun(ctx context.Context, id command.ImportRunID, isNewRun 
 	for index, state := range inspected {
 		runs[index].isRepeat = state.StartVersion != 0 && !isNewRun
 		if state.StartVersion == 0 && state.IsFull && !isNewRun {
-			return nil, buildPreconditionError("the cluster remembers only its last %d imports with --overwrite or --recreate-deleted, "+
+			return nil, buildPreconditionError("the cluster remembers only its last %d imports with --overwrite, --create-absent or --recreate-deleted, "+
 				"so this one could repeat an earlier one. Pass --new-run if it may undo later writes", command.MaxImportRuns)
 		}
 	}
 	begun, err := c.sendBeginImport(ctx, func(index int) command.BeginImportArguments {
-		return command.BeginImportArguments{RunID: id, IsInspection: runs[index].isRepeat, ExpectedStartVersion: inspected[index].StartVersion}
+		return command.BeginImportArguments{
+			RunID: id, IsInspection: runs[index].isRepeat, ExpectedStartVersion: inspected[index].StartVersion, Tracking: tracking,
+		}
 	})
 	if err != nil {
 		return nil, err

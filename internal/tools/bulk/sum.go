@@ -2,8 +2,8 @@ package bulk
 
 import (
 	"math/big"
-	"strconv"
-	"strings"
+
+	"bunting.example/wqkv/internal/core/command"
 )
 
 // Sum is an exact total of amounts, which can exceed 64 bits. The zero value is 0.
@@ -12,27 +12,37 @@ type Sum struct{ total, scratch big.Int }
 // AddAmount adds amount to the total.
 func (s *Sum) AddAmount(amount int64) { s.total.Add(&s.total, s.scratch.SetInt64(amount)) }
 
+// SubtractAmount subtracts amount, which may be math.MinInt64, from the total.
+func (s *Sum) SubtractAmount(amount int64) { s.total.Sub(&s.total, s.scratch.SetInt64(amount)) }
+
 // AddSum adds other to the total.
 func (s *Sum) AddSum(other *Sum) { s.total.Add(&s.total, &other.total) }
 
 // AddValue adds value and returns it as amount, if it is a balance.
 func (s *Sum) AddValue(value []byte) (amount int64, isBalance bool) {
-	amount, isBalance = ParseBalance(string(value))
+	amount, isBalance = command.ParseBalance(value)
 	s.AddAmount(amount)
 	return amount, isBalance
 }
 
 func (s *Sum) String() string { return s.total.String() }
 
-// ParseBalance returns 0 and false unless text is an int64 in the one form that Add accepts.
-func ParseBalance(text string) (balance int64, isBalance bool) {
-	digits := strings.TrimPrefix(text, "-")
-	if text != "0" && (digits == "" || digits[0] < '1' || digits[0] > '9') {
-		return 0, false
+// Sums has a total for each name that was added to.
+type Sums map[string]*Sum
+
+// AddAmount adds amount to the total of name.
+func (s Sums) AddAmount(name string, amount int64) { s.getSum(name).AddAmount(amount) }
+
+// AddSums adds each total of other.
+func (s Sums) AddSums(other Sums) {
+	for name, sum := range other {
+		s.getSum(name).AddSum(sum)
 	}
-	balance, err := strconv.ParseInt(text, 10, 64)
-	if err != nil {
-		return 0, false
+}
+
+func (s Sums) getSum(name string) *Sum {
+	if s[name] == nil {
+		s[name] = &Sum{}
 	}
-	return balance, true
+	return s[name]
 }

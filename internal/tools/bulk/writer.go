@@ -25,11 +25,15 @@ const (
 type Record struct {
 	Key, Value []byte
 	Line       int
+	// IsAccount is that of command.ImportArguments.
+	IsAccount bool
 }
 
 // WriteOptions configure WriteRecords.
 type WriteOptions struct {
 	Plan ImportPlan
+	// Metadata is that of each record's change.
+	Metadata []byte
 	// MaxInFlight bounds the unanswered writes; each KiB counts as one more. Default: DefaultMaxInFlight.
 	MaxInFlight int
 }
@@ -48,7 +52,10 @@ type WriteSummary struct {
 	// AbsentCount records were skipped, because their key is missing and may have been deleted.
 	AbsentCount int64      `json:"absent"`
 	FirstAbsent []Conflict `json:"first_absent,omitempty"`
-	RetryCount  int64      `json:"retries"`
+	// AccountConflictCount records were skipped, because the key or the record is an account, and the two differ.
+	AccountConflictCount  int64      `json:"account_conflicts"`
+	FirstAccountConflicts []Conflict `json:"first_account_conflicts,omitempty"`
+	RetryCount            int64      `json:"retries"`
 }
 
 // Conflict is a record that was not written.
@@ -69,7 +76,7 @@ type writer struct {
 
 	writtenCount, unchangedCount, retryCount atomic.Int64
 
-	conflicts, deleted, absent conflictList
+	conflicts, deleted, absent, accountConflicts conflictList
 }
 
 type conflictList struct {
@@ -114,6 +121,7 @@ func (c Cluster) WriteRecords(ctx context.Context, options WriteOptions, produce
 		WrittenCount: w.writtenCount.Load(), UnchangedCount: w.unchangedCount.Load(), RetryCount: w.retryCount.Load(),
 		ConflictCount: w.conflicts.count, FirstConflicts: w.conflicts.first, DeletedCount: w.deleted.count, FirstDeleted: w.deleted.first,
 		AbsentCount: w.absent.count, FirstAbsent: w.absent.first,
+		AccountConflictCount: w.accountConflicts.count, FirstAccountConflicts: w.accountConflicts.first,
 	}
 	return summary, context.Cause(w.ctx)
 }
@@ -121,8 +129,9 @@ func (c Cluster) WriteRecords(ctx context.Context, options WriteOptions, produce
 func (w *writer) submitWrite(write *pendingWrite) {
 	request := command.Command{
 		Kind: command.Import, Key: write.record.Key, Value: write.record.Value, RequestID: write.requestID,
-		Import: w.options.Plan[write.shard-1],
+		Import: w.options.Plan[write.shard-1], Metadata: w.options.Metadata,
 	}
+	request.Import.IsAccount = write.record.IsAccount
 	w.cluster.Router.Submit(write.shard, &request, time.Time{}, func(result *command.Result) {
 		switch {
 		case result.Status == command.StatusOK:
@@ -133,6 +142,8 @@ func (w *writer) submitWrite(write *pendingWrite) {
 			w.deleted.addConflict(write.record)
 		case result.Reason == command.ReasonPossiblyDeleted:
 			w.absent.addConflict(write.record)
+		case result.Reason == command.ReasonIsAccount || result.Status == command.StatusRejected && write.record.IsAccount:
+			w.accountConflicts.addConflict(write.record)
 		case result.Status == command.StatusRejected:
 			w.conflicts.addConflict(write.record)
 		case w.scheduleRetry(write, result):

@@ -121,7 +121,7 @@ func newBackupCommand() *cobra.Command {
 		Long: `Copy a running cluster's data to a new or empty directory. It requires the admin role.
 
 The backup is a consistent snapshot, taken while clients keep writing. It has every write acknowledged
-before it started, with the idempotency keys, the history, the holds and the transfers in flight.
+before it started, with the accounts, the idempotency keys, the history, the holds and the payments in flight.
 A backup with a lower consistency than requested is kept, and gives the exit code 3.
 With --base, it takes the archive files that an earlier backup has from there. It is complete without that one.
 After an interruption, run the same command again.`,
@@ -198,7 +198,7 @@ Every checksum is verified before anything is written, and a cluster with other 
 The cluster must be from 'wqkv init --for-restore', which makes it refuse clients until the restore ends.
 After an interruption, run the same command again.
 Every key gets a new version, and request IDs from before the restore are refused as expired.
-Idempotency keys, history and holds carry over, and the transfers in flight are finished.`,
+Accounts, default_asset, idempotency keys, history and holds carry over, and the payments in flight are finished.`,
 		Example: `  wqkv restore /backups/2027-01-07 --endpoints new1:7400,new2:7400`,
 		Args:    expectArguments("DIRECTORY"),
 	}
@@ -236,7 +236,7 @@ Idempotency keys, history and holds carry over, and the transfers in flight are 
 		if verified.RequiresFirstSend() {
 			command.PrintErrln("note: this backup may lack old idempotency keys, so the restored cluster requires first_sent_at with each")
 		}
-		options.RequireFirstSend = flags.requireFirstSend
+		options.SetSetting = flags.setSetting
 		if *isDryRun {
 			return printBackupResult(command, "verified", verified.Manifest)
 		}
@@ -258,13 +258,13 @@ Idempotency keys, history and holds carry over, and the transfers in flight are 
 	return command
 }
 
-func (f *bulkFlags) requireFirstSend(ctx context.Context) error {
+func (f *bulkFlags) setSetting(ctx context.Context, name, value string) error {
 	admin, err := f.openAdmin(ctx, f.endpoints)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, f.retryTimeout)
 	defer cancel()
-	_, err = admin.SetSettings(ctx, connect.NewRequest(&wqkvv1.SetSettingsRequest{Values: map[string]string{"require_first_sent_at": "true"}}))
+	_, err = admin.SetSettings(ctx, connect.NewRequest(&wqkvv1.SetSettingsRequest{Values: map[string]string{name: value}}))
 	return err
 }

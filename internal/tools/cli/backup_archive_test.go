@@ -15,6 +15,7 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
@@ -25,7 +26,7 @@ import (
 	"bunting.example/wqkv/internal/tools/devcluster/clustertest"
 )
 
-// archivingCluster has one data shard, whose tail holds about a hundred outcomes.
+// archivingCluster has one data shard, whose tail holds about a hundred outcomes, and no history.
 type archivingCluster struct {
 	*devcluster.Cluster
 	nodes    []devcluster.Node
@@ -37,7 +38,7 @@ type archivingCluster struct {
 
 func startArchivingCluster(t *testing.T) *archivingCluster {
 	c := &archivingCluster{Cluster: clustertest.Start(t, devcluster.Config{
-		BinaryPath: os.Args[0], NodeCount: 5, Settings: &wqkvv1.ClusterSettings{ShardCount: 1},
+		BinaryPath: os.Args[0], NodeCount: 5, Settings: &wqkvv1.ClusterSettings{ShardCount: 1, HistoryRetention: durationpb.New(0)},
 		ServerArguments: []string{"--archive-tail-size", "4KiB"},
 	})}
 	t.Setenv("WQKV_ENDPOINTS", strings.Join(c.ListEndpoints(), ","))

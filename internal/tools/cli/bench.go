@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	maxHotClients   = 1000
+	maxClients      = 1000
 	benchWindowHelp = "also report the seconds `[NAME=]FROM-TO`; repeatable"
 	// An open loop gets no more threads than it needs. Waking idle ones doubles its own send delay: see journal/peak-latency.md.
 	minGeneratorThreads    = 12
@@ -31,6 +32,7 @@ type benchOptions struct {
 	interfaceName  string
 	proxyAddresses []string
 	isHedging      switchValue
+	clientCount    int
 	hotClientCount int
 	resultPath     string
 	outcomePath    string
@@ -50,6 +52,7 @@ Keys that contain other data are left alone unless --overwrite is given.`,
 		Example: `  wqkv bench --workload wallet --keys 100000 --rate 20000 --duration 30s
   wqkv bench --workload merchant --hot-key merchant/1 --hot-rate 5000 --json
   wqkv bench --workload payments --payment-pattern merchant --hold-percent 10
+  wqkv bench --workload payments --payment-pattern checkout --legs 4 --asset USD
   wqkv bench --rate 0 --concurrency 4096 --interface grpc`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return options.runBenchmark(command) },
@@ -71,7 +74,9 @@ func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&config.WarmUp, "warm-up", 0, "unmeasured load before the measured interval")
 	flags.IntVar(&config.WritePercent, "write-percent", config.WritePercent, "percentage of operations that are writes; 100 by default for payments")
 	flags.IntVar(&config.AddPercent, "add-percent", config.AddPercent, "percentage of writes that are an Add instead of a compare-and-set")
-	flags.StringVar((*string)(&config.PaymentPattern), "payment-pattern", string(config.PaymentPattern), "payments: accounts (among them), merchant (all to --hot-key) or payroll (all from it)")
+	flags.StringVar((*string)(&config.PaymentPattern), "payment-pattern", string(config.PaymentPattern), "payments: accounts (among them), merchant (one leg to --hot-key), payroll (all from it) or checkout (one leg to it, and one to a fee account)")
+	flags.IntVar(&config.LegCount, "legs", config.LegCount, "payments: payees of each payment, which has one payer; 2 by default for checkout")
+	flags.StringVar(&config.Asset, "asset", "", "payments: make the keys accounts of this `asset`, for good; the default --key-prefix and --hot-key then start with it")
 	flags.IntVar(&config.HoldPercent, "hold-percent", 0, "payments: percentage of transfers that are a hold followed by a capture or a void")
 	flags.BoolVar(&config.UsesIdempotencyKeys, "idempotency-keys", false, "send idempotency keys, with first_sent_at, instead of request IDs")
 	flags.StringVar(&o.outcomePath, "outcome-file", "", "write the oldest 10,000 writes and one in 1,000 of the rest to this new `file`, for 'bench resend'")
@@ -80,6 +85,7 @@ func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&config.BatchSize, "batch-size", config.BatchSize, "keys per call in the batch-get and scan workloads")
 	o.addInterfaceFlag(flags)
 	flags.StringSliceVar(&o.proxyAddresses, "proxy", nil, "`host:port` of each 'wqkv proxy' that gets the measured load; loading and verifying still use --endpoints")
+	flags.IntVar(&o.clientCount, "clients", 1, "independent clients of the accounts in this generator; each operation of an open loop draws one")
 	flags.Var(&o.isHedging, "hedging", "hedge the Go client's reads")
 	flags.StringVar(&config.HotKey, "hot-key", config.HotKey, "merchant: the key to which each update adds 1; payments: the merchant or payroll account")
 	flags.Float64Var(&config.HotRate, "hot-rate", config.HotRate, "merchant: updates per second, over all generators; 0: closed loop")
@@ -125,19 +131,37 @@ func (o *benchOptions) validate() error {
 		return errors.New("--turns requires --interface go")
 	case o.interfaceName == "go" && len(o.proxyAddresses) > 0:
 		return errors.New("--proxy requires --interface grpc, grpc-health, stream or json")
-	case o.hotClientCount < 1 || o.hotClientCount > maxHotClients:
-		return fmt.Errorf("--hot-clients %d must be between 1 and %d", o.hotClientCount, maxHotClients)
+	case o.clientCount < 1 || o.clientCount > maxClients:
+		return fmt.Errorf("--clients %d must be between 1 and %d", o.clientCount, maxClients)
+	case o.hotClientCount < 1 || o.hotClientCount > maxClients:
+		return fmt.Errorf("--hot-clients %d must be between 1 and %d", o.hotClientCount, maxClients)
 	case o.config.GeneratorCount > 1 && o.resultPath == "":
 		return errors.New("--result-file is required when --generator-count exceeds 1")
 	}
 	return o.config.Validate()
 }
 
+// completeDefaults sets those that depend on other flags.
+func (o *benchOptions) completeDefaults(flags *pflag.FlagSet) {
+	config := &o.config
+	if config.Workload == loadgen.Payments && !flags.Changed("write-percent") {
+		config.WritePercent = 100
+	}
+	if config.PaymentPattern == loadgen.Checkout && !flags.Changed("legs") {
+		config.LegCount = 2
+	}
+	// The other workloads could not write the default keys once they are accounts.
+	if config.Asset != "" && !flags.Changed("key-prefix") {
+		config.KeyPrefix = config.Asset + "/" + config.KeyPrefix
+	}
+	if config.Asset != "" && !flags.Changed("hot-key") {
+		config.HotKey = config.Asset + "/" + config.HotKey
+	}
+}
+
 func (o *benchOptions) runBenchmark(command *cobra.Command) error {
 	o.config.Timeout, o.config.Progress = o.connection.timeout, command.ErrOrStderr()
-	if o.config.Workload == loadgen.Payments && !command.Flags().Changed("write-percent") {
-		o.config.WritePercent = 100
-	}
+	o.completeDefaults(command.Flags())
 	if err := o.validate(); err != nil {
 		return usageError{err}
 	}
@@ -201,7 +225,7 @@ func (o *benchOptions) generateLoad(ctx context.Context) (*loadgen.Result, error
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(minGeneratorThreads, rate/ratePerGeneratorThread)))
 	}
 	// Keys are loaded and verified through the Go client, whichever interface is measured.
-	interfaceNames := []string{"go", o.interfaceName}
+	interfaceNames := append([]string{"go"}, slices.Repeat([]string{o.interfaceName}, o.clientCount)...)
 	for index := 0; o.config.Workload == loadgen.Merchant && index < o.hotClientCount; index++ {
 		interfaceNames = append(interfaceNames, o.interfaceName)
 	}
@@ -214,7 +238,8 @@ func (o *benchOptions) generateLoad(ctx context.Context) (*loadgen.Result, error
 		defer store.Close()
 		stores = append(stores, store)
 	}
-	o.config.BulkStore, o.config.HotStores = stores[0], stores[2:]
+	o.config.BulkStore, o.config.HotStores = stores[0], stores[1+o.clientCount:]
+	o.config.ExtraStores = stores[2 : 1+o.clientCount]
 	if o.interfaceName == "go" {
 		o.config.BulkStore = stores[1] // the load then opens the measured client's connections
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"bunting.example/wqkv/internal/tools/backup"
+	"bunting.example/wqkv/internal/tools/bulk"
 	"bunting.example/wqkv/internal/tools/importfile"
 )
 
@@ -25,7 +26,7 @@ func newExportCommand() *cobra.Command {
 
 FILE appears only when it is complete, and is readable only by its owner. The rows are a
 consistent snapshot, taken while clients keep writing. The column "held" has what each key has on
-hold or in transit. The rows are first copied to a temporary file, beside FILE or in $TMPDIR.
+hold or in transit, and an account has its asset and rules. The rows are first copied to a temporary file, beside FILE or in $TMPDIR.
 With history on, it prints the cursor from which 'wqkv watch' continues the snapshot: on standard error if there is no FILE.`,
 		Example: `  wqkv export balances.csv --prefix account/
   wqkv export --format jsonl | gzip > all.jsonl.gz
@@ -36,7 +37,7 @@ With history on, it prints the cursor from which 'wqkv watch' continues the snap
 	formatName := addFormatFlag(command)
 	prefix := command.Flags().String("prefix", "", "export only the keys that start with this")
 	overwrite := command.Flags().Bool("overwrite", false, "replace FILE if it exists")
-	isSum := command.Flags().Bool("sum", false, "print the total of the balances and of the amounts held or in transit; without FILE, print no rows")
+	isSum := command.Flags().Bool("sum", false, "print the total of the balances and of the amounts held or in transit, per asset; without FILE, print no rows")
 	command.MarkFlagsMutuallyExclusive("sum", "no-snapshot")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ctx, path := command.Context(), append(arguments, "-")[0]
@@ -46,11 +47,11 @@ With history on, it prints the cursor from which 'wqkv watch' continues the snap
 		}
 		progress := newPhaseProgress(command)
 		flags.reportStall = progress.reportStall
-		readRows := func(restarts *backup.SnapshotRestarts, visit func(key, value []byte) error) (summary backup.ExportSummary, err error) {
+		readRows := func(restarts *backup.SnapshotRestarts, visit, visitAccount backup.RowVisitor) (summary backup.ExportSummary, err error) {
 			defer progress.endLine()
 			err = flags.runOnSource(command, func(source *backup.Source) (err error) {
 				source.Restarts = restarts
-				summary, err = source.VisitRows(ctx, *prefix, progress.reportProgress, visit)
+				summary, err = source.VisitRowsAndAccounts(ctx, *prefix, progress.reportProgress, visit, visitAccount)
 				return err
 			})
 			return summary, err
@@ -65,7 +66,8 @@ With history on, it prints the cursor from which 'wqkv watch' continues the snap
 		case *isSum:
 			restarts := &backup.SnapshotRestarts{}
 			err = restarts.RunAttempts(func() (err error) {
-				summary, err = readRows(restarts, func(_, _ []byte) error { return nil })
+				skipRow := func(_, _ []byte) error { return nil }
+				summary, err = readRows(restarts, skipRow, skipRow)
 				return err
 			})
 		default:
@@ -75,7 +77,7 @@ With history on, it prints the cursor from which 'wqkv watch' continues the snap
 			return err
 		}
 		if !*isSum {
-			if summary.Sum != summary.Balances {
+			if summary.Held != "0" || summary.InTransit != "0" {
 				command.PrintErrf("note: the column \"held\" has %s on hold and %s in transit, which `wqkv import` refuses; `wqkv backup` keeps those too\n", summary.Held, summary.InTransit)
 			}
 			summary.Totals = nil
@@ -94,33 +96,35 @@ With history on, it prints the cursor from which 'wqkv watch' continues the snap
 	return command
 }
 
-// rowReader is backup.Source.VisitRows, on a Source with restarts.
-type rowReader func(restarts *backup.SnapshotRestarts, visit func(key, value []byte) error) (backup.ExportSummary, error)
+// rowReader is backup.Source.VisitRowsAndAccounts, on a Source with restarts.
+type rowReader func(restarts *backup.SnapshotRestarts, visit, visitAccount backup.RowVisitor) (backup.ExportSummary, error)
 
 // exportRows writes nothing to output until it has all rows of one snapshot, in a temporary file in spoolDirectory.
 func exportRows(ctx context.Context, output io.Writer, format importfile.Format, spoolDirectory string, readRows rowReader) (summary backup.ExportSummary, err error) {
-	file, err := createSpoolFile(spoolDirectory)
-	if err != nil {
-		return summary, err
+	var files backup.SpoolFiles
+	for _, file := range []**os.File{&files.Rows, &files.Accounts} {
+		if *file, err = createSpoolFile(spoolDirectory); err != nil {
+			return summary, err
+		}
+		defer (*file).Close()
 	}
-	defer file.Close()
 	var spool *backup.RowSpool
 	restarts := &backup.SnapshotRestarts{}
 	err = restarts.RunAttempts(func() (err error) {
-		spool, err = backup.SpoolRows(file, func(visit func(key, value []byte) error) (backup.ExportSummary, error) {
-			return readRows(restarts, visit)
+		spool, err = backup.SpoolRows(files, func(visit, visitAccount backup.RowVisitor) (backup.ExportSummary, error) {
+			return readRows(restarts, visit, visitAccount)
 		})
 		return err
 	})
 	if err != nil {
 		return summary, err
 	}
-	err = importfile.EncodeRows(output, format, func(encode func(key, value []byte, held string) error) (err error) {
-		summary, err = spool.VisitRows(func(key, value []byte, held string) error {
+	err = importfile.EncodeRows(output, format, spool.HasAccounts(), func(encode func(bulk.ExportRow) error) (err error) {
+		summary, err = spool.VisitRows(func(row bulk.ExportRow) error {
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
 			}
-			return encode(key, value, held)
+			return encode(row)
 		})
 		return err
 	})

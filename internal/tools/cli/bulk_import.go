@@ -6,13 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
+	wqkvcommand "bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/tools/bulk"
 	"bunting.example/wqkv/internal/tools/importfile"
 )
@@ -49,11 +52,12 @@ On a terminal, the command shows the file's totals and asks instead.`,
 	var importOptions bulk.ImportOptions
 	// These four are off because each can undo a client's write or deletion; see journal/k10-totals-and-truncated-imports.md.
 	command.Flags().BoolVar(&importOptions.Overwrite, "overwrite", false, "replace the values of keys that exist, except those written since the first such run of the same rows")
-	command.Flags().BoolVar(&importOptions.CreateAbsent, "create-absent", false, "create missing keys although the cluster cannot tell whether they were deleted")
+	command.Flags().BoolVar(&importOptions.CreateAbsent, "create-absent", false, "create missing keys although the cluster cannot tell whether they were deleted before the first such run of the same rows")
 	command.Flags().BoolVar(&importOptions.RecreateDeleted, "recreate-deleted", false, "also write keys that are known to be deleted, in the first such run of the same rows; implies --create-absent")
-	command.Flags().BoolVar(&importOptions.IsNewRun, "new-run", false, "count this --overwrite or --recreate-deleted as the first run of its rows, which undoes later writes")
+	command.Flags().BoolVar(&importOptions.IsNewRun, "new-run", false, "count this --overwrite, --create-absent or --recreate-deleted as the first run of its rows, which undoes later writes")
 	expectedRowCount := command.Flags().Int64("expect-rows", 0, "import nothing unless the file has this many rows, the header excluded")
 	expectedSum := command.Flags().String("expect-sum", "", "import nothing unless the integer values have this `total`: in stored units, or with decimals as in the file")
+	metadata := addMetadataFlag(command)
 	isDryRun := command.Flags().Bool("dry-run", false, "validate the file without contacting the cluster")
 	command.Flags().StringVar(&options.Encoding, "encoding", "", "character encoding of a file without a byte order mark, such as windows-1252 (default: UTF-8)")
 	command.Flags().StringVar(&options.KeyColumn, "key-column", "", "`name` of the key column (default: the one of key, account, account_id and id that the file has)")
@@ -67,6 +71,8 @@ On a terminal, the command shows the file's totals and asks instead.`,
 	command.Flags().StringVar(&options.Sign.Column, "sign-column", "", "`name` of a column that gives each amount its sign, such as DR/CR")
 	command.Flags().StringArrayVar(&options.Sign.Negative, "negative-sign", nil, "`value` of the sign column that makes an amount negative; repeatable")
 	command.Flags().StringArrayVar(&options.Sign.Positive, "positive-sign", nil, "`value` of the sign column that leaves an amount positive; repeatable, and may be empty")
+	command.Flags().StringVar(&options.Accounts.Asset, "asset", "", "make every row an account of this `asset`, for good")
+	command.Flags().StringVar(&options.Accounts.AssetColumn, "asset-column", "", "make every row an account of the asset in the column with this `name` (default: only the rows that have an account_asset)")
 	command.Flags().StringArrayVar(&options.IgnoredColumns, "ignore-column", nil, "`name` of a column that does not affect the amounts, although it could; repeatable")
 	addKeyPatternFlag(command, &options.SkippedKeys, "skip-keys", "skip the rows, such as totals, whose whole key matches this `regexp`; repeatable")
 	addKeyPatternFlag(command, &options.AcceptedKeys, "accept-keys", "the rows whose whole key matches this `regexp` are accounts, although they resemble totals, formatted numbers or damaged text; repeatable")
@@ -79,8 +85,11 @@ On a terminal, the command shows the file's totals and asks instead.`,
 		if err := options.Validate(); err != nil {
 			return usageError{err}
 		}
-		if importOptions.IsNewRun && !importOptions.Overwrite && !importOptions.RecreateDeleted {
-			return newUsageError("--new-run requires --overwrite or --recreate-deleted")
+		if importOptions.IsNewRun && !importOptions.Overwrite && !importOptions.CreateAbsent && !importOptions.RecreateDeleted {
+			return newUsageError("--new-run requires --overwrite, --create-absent or --recreate-deleted")
+		}
+		if err := wqkvcommand.ValidateMetadata([]byte(*metadata)); err != nil {
+			return usageError{err}
 		}
 		var expected importfile.Expectations
 		if command.Flags().Changed("expect-rows") {
@@ -121,6 +130,7 @@ On a terminal, the command shows the file's totals and asks instead.`,
 			}
 			return printResult(command, result.FileSummary, func(output io.Writer) {
 				fmt.Fprintf(output, "valid rows:\t%d\nsum:\t%s\n", result.RowCount, result.Sum)
+				printImportedAssets(output, result.FileSummary)
 			})
 		}
 		if !isConfirmed {
@@ -128,7 +138,11 @@ On a terminal, the command shows the file's totals and asks instead.`,
 				return fmt.Errorf("%s: %w\nNothing was imported", path, err)
 			}
 		}
+		importOptions.HasAccounts = result.AccountCount > 0
 		err = flags.runOnCluster(ctx, func(cluster bulk.Cluster) error {
+			if err := checkImportGrants(command, flags.clientFlags, &source); err != nil {
+				return fmt.Errorf("%s: %w\nNothing was imported", path, err)
+			}
 			plan, err := cluster.BeginImport(ctx, result.Digest, importOptions)
 			if _, ok := errors.AsType[bulk.PreconditionError](err); ok {
 				err = classifiedError{err, connect.NewError(connect.CodeFailedPrecondition, nil)}
@@ -136,7 +150,10 @@ On a terminal, the command shows the file's totals and asks instead.`,
 			if err != nil {
 				return fmt.Errorf("%w\nNothing was imported", err)
 			}
-			result.WriteSummary, err = source.ImportRows(ctx, cluster, bulk.WriteOptions{Plan: plan, MaxInFlight: int(flags.maxInFlight)})
+			result.WriteSummary, err = source.ImportRows(ctx, cluster, bulk.WriteOptions{Plan: plan, Metadata: []byte(*metadata), MaxInFlight: int(flags.maxInFlight)})
+			if err == nil {
+				err = cluster.EndImport(ctx, result.Digest, plan)
+			}
 			if err != nil {
 				remedy := "run the same command to finish it"
 				if importOptions.IsNewRun {
@@ -205,24 +222,44 @@ func printImportResult(command *cobra.Command, result importResult, options bulk
 	err := printResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "rows:\t%d\nsum:\t%s\nwritten:\t%d\nunchanged:\t%d\nconflicts:\t%d\ndeleted:\t%d\nabsent:\t%d\n",
 			result.RowCount, result.Sum, result.WrittenCount, result.UnchangedCount, result.ConflictCount, result.DeletedCount, result.AbsentCount)
+		if result.AccountCount+result.AccountConflictCount > 0 {
+			fmt.Fprintf(output, "account conflicts:\t%d\n", result.AccountConflictCount)
+		}
+		printImportedAssets(output, result.FileSummary)
 	})
-	if err != nil || result.ConflictCount+result.DeletedCount+result.AbsentCount == 0 {
+	if err != nil || result.ConflictCount+result.DeletedCount+result.AbsentCount+result.AccountConflictCount == 0 {
 		return err
 	}
 	conflictCause := "exist with another value and were not changed; --overwrite replaces them"
 	if options.Overwrite {
 		conflictCause = "have been written since the first --overwrite of these rows began, and were not changed; --new-run undoes those writes"
 	}
-	deletedCause := "were deleted after an earlier import and were not created again; --recreate-deleted creates them"
+	deletedCause := "were deleted during or after an earlier import and were not created again; --recreate-deleted creates them"
 	if options.RecreateDeleted {
 		deletedCause = "were deleted, possibly after the first --recreate-deleted of these rows, and were not created again; --new-run creates them"
 	}
-	const absentCause = "do not exist and were not created, because the cluster cannot tell whether they were deleted; if they are new, pass --create-absent"
+	absentCause := "do not exist and were not created, because the cluster cannot tell whether they were deleted"
+	if options.CreateAbsent || options.RecreateDeleted {
+		absentCause += " after the first run of these rows began; if they are new, pass --new-run"
+	} else {
+		absentCause += "; if they are new, pass --create-absent"
+	}
+	const accountCause = "differ from their rows and were not changed, because an import neither changes an account nor converts a plain key; use payments and `wqkv account`"
 	return rejectionError{errors.Join(
 		describeSkippedRows(result.ConflictCount, conflictCause, result.FirstConflicts),
 		describeSkippedRows(result.DeletedCount, deletedCause, result.FirstDeleted),
 		describeSkippedRows(result.AbsentCount, absentCause, result.FirstAbsent),
+		describeSkippedRows(result.AccountConflictCount, accountCause, result.FirstAccountConflicts),
 	)}
+}
+
+func printImportedAssets(output io.Writer, summary importfile.FileSummary) {
+	if summary.AccountCount > 0 {
+		fmt.Fprintf(output, "accounts:\t%d\n", summary.AccountCount)
+	}
+	for _, asset := range slices.Sorted(maps.Keys(summary.SumsByAsset)) {
+		fmt.Fprintf(output, "sum of %s:\t%s\n", asset, summary.SumsByAsset[asset])
+	}
 }
 
 // describeSkippedRows returns nil if rowCount is 0.

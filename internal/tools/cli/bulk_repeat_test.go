@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/tools/bulk"
 	"bunting.example/wqkv/internal/tools/devcluster"
 )
 
@@ -85,6 +86,34 @@ func TestImportCreatesNoKeyThatMayHaveBeenDeleted(t *testing.T) {
 	requireSubstring(t, runCommand(t, exitRejected, buildImport("imported/1", "--create-absent")...).stderr, "1 keys were deleted")
 	runCommand(t, exitSuccess, buildImport("spent/1", "--create-absent")...)
 	expectValue(t, "spent/1", "1000")
+}
+
+func TestRepeatOfInterruptedImportCreatesNoDeletedKey(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	runCommand(t, exitSuccess, "add", "account/1", "1000", "--create")
+	arguments := buildImportArguments(t, writeImportFile(t, "account,balance\naccount/1,1000\naccount/2,70\n"), "--create-absent")
+	// The first run is interrupted before its first row.
+	var digest bulk.RowDigest
+	digest.AddRow([]byte("account/1"), []byte("1000"))
+	digest.AddRow([]byte("account/2"), []byte("70"))
+	_, err := connectBulkCluster(t, cluster).BeginImport(t.Context(), digest, bulk.ImportOptions{CreateAbsent: true})
+	failOnError(t, err)
+	runCommand(t, exitSuccess, "delete", "account/1", "--overwrite")
+
+	checkRepeat := func() {
+		if result := runJSONCommand[importResult](t, exitRejected, arguments...); result.DeletedCount != 1 || result.AbsentCount != 0 {
+			t.Errorf("the repeat returned %+v, expected one deleted key and no absent one", result)
+		}
+		runCommand(t, exitRejected, "get", "account/1")
+		expectValue(t, "account/2", "70")
+	}
+	checkRepeat()
+	checkRepeat()
+
+	// The finished run makes no deletion leave a tombstone.
+	runCommand(t, exitSuccess, "add", "session/1", "1", "--create")
+	runCommand(t, exitSuccess, "delete", "session/1", "--overwrite")
+	runCommand(t, exitSuccess, buildImportArguments(t, writeImportFile(t, "account,balance\nsession/1,1\n"), "--create-absent")...)
 }
 
 func TestOverwriteNeedsNewRunOnceRunsAreForgotten(t *testing.T) {

@@ -71,6 +71,9 @@ func printSettings(command *cobra.Command, list *wqkvv1.SettingList) error {
 	values := map[string]any{}
 	for _, setting := range list.Settings {
 		values[setting.Name] = setting.Value
+		if setting.Name == "default_asset" { // 978 and T are names
+			continue
+		}
 		if number, err := strconv.Atoi(setting.Value); err == nil {
 			values[setting.Name] = number
 		} else if isTrue, err := strconv.ParseBool(setting.Value); err == nil {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -16,10 +15,10 @@ import (
 func TestDataCommands(t *testing.T) {
 	startTestCluster(t, 5)
 	created := runJSONCommand[jsonWriteResult](t, exitSuccess, "put", "a", "100")
-	if rejected := runJSONCommand[jsonWriteResult](t, exitRejected, "put", "a", "5"); rejected.Applied || *rejected.Value != "100" || rejected.Version != created.Version {
+	if rejected := runJSONCommand[jsonWriteResult](t, exitRejected, "put", "a", "5"); rejected.Applied || *rejected.Value != "100" || *rejected.Version != *created.Version {
 		t.Errorf("put of an existing key returned %+v", rejected)
 	}
-	runCommand(t, exitSuccess, "put", "a", "70", "--expected-version", fmt.Sprint(created.Version))
+	runCommand(t, exitSuccess, "put", "a", "70", "--expected-version", fmt.Sprint(*created.Version))
 	requireSubstring(t, runCommand(t, exitRejected, "add", "a", "-71").stderr, "below_min_balance")
 	requireSubstring(t, runCommand(t, exitRejected, "add", "a", "1", "--max-balance", "070").stderr, "above_max_balance")
 
@@ -45,7 +44,7 @@ func TestDataCommands(t *testing.T) {
 		t.Errorf("scan returned %+v, then %+v", first, rest)
 	}
 
-	runCommand(t, exitRejected, "delete", "a", "--expected-version", fmt.Sprint(created.Version))
+	runCommand(t, exitRejected, "delete", "a", "--expected-version", fmt.Sprint(*created.Version))
 	runCommand(t, exitSuccess, "delete", "a", "--overwrite")
 	if entry := runJSONCommand[jsonEntry](t, exitRejected, "get", "a"); entry.Found {
 		t.Errorf("get of a deleted key returned %+v", entry)
@@ -84,36 +83,39 @@ func TestShardCommands(t *testing.T) {
 	requireSubstring(t, runCommand(t, exitSuccess, "status").stdout, "5 nodes, 4 data shards")
 }
 
-func TestInitAndMembershipOverTLS(t *testing.T) {
-	const nodeCount = 7
+// runAsFunc runs a command with the certificate of name.
+type runAsFunc func(name string, expectedExitCode int, arguments ...string) commandOutput
+
+// startTLSNodes starts empty nodes, and issues the certificates admin, reports (read) and loader (write).
+func startTLSNodes(t *testing.T, nodeCount int, serverFlags ...string) (addresses []string, runAs runAsFunc) {
 	basePort := clustertest.ReservePorts(t)
 	directory := t.TempDir()
-	runCommand(t, exitSuccess, "certs", "--dir", directory, "--client", "admin=admin", "--client", "reports=read")
+	runCommand(t, exitSuccess, "certs", "--dir", directory, "--client", "admin=admin", "--client", "reports=read", "--client", "loader=write")
 	listTLSFlags := func(name string) []string {
 		files := security.GetFiles(directory, name)
 		return []string{"--tls-ca", files.CA, "--tls-cert", files.Certificate, "--tls-key", files.Key}
 	}
-	ctx, cancel := context.WithCancel(t.Context())
-	var servers sync.WaitGroup
-	defer servers.Wait()
-	defer cancel()
-	var addresses []string
 	for index := range nodeCount {
 		name, address := fmt.Sprint("n", index+1), fmt.Sprint("127.0.0.1:", basePort+index)
 		addresses = append(addresses, address)
 		runCommand(t, exitSuccess, "certs", "--dir", directory, "--node", name)
-		arguments := append([]string{"server", "--name", name, "--data-dir", t.TempDir(), "--listen", address, "--shutdown-timeout=200ms"}, listTLSFlags(name)...)
-		servers.Go(func() {
-			if exitCode := Run(ctx, arguments, nil, io.Discard, io.Discard); exitCode != exitSuccess {
+		arguments := slices.Concat([]string{"server", "--name", name, "--data-dir", t.TempDir(), "--listen", address, "--shutdown-timeout=200ms"}, listTLSFlags(name), serverFlags)
+		var server sync.WaitGroup
+		t.Cleanup(server.Wait)
+		server.Go(func() {
+			if exitCode := Run(t.Context(), arguments, nil, io.Discard, io.Discard); exitCode != exitSuccess {
 				t.Errorf("server %s exited with %d", name, exitCode)
 			}
 		})
 	}
-	runAs := func(name string, expectedExitCode int, arguments ...string) commandOutput {
+	return addresses, func(name string, expectedExitCode int, arguments ...string) commandOutput {
 		t.Helper()
 		return runCommand(t, expectedExitCode, slices.Concat(arguments, listTLSFlags(name), []string{"--timeout=1m", "--endpoints", addresses[2]})...)
 	}
+}
 
+func TestInitAndMembershipOverTLS(t *testing.T) {
+	addresses, runAs := startTLSNodes(t, 7)
 	initArguments := append([]string{"init", "--replicas=5", "--shards=3"}, addresses[:5]...)
 	runAs("admin", exitSuccess, initArguments...)
 	requireSubstring(t, runAs("admin", exitSuccess, initArguments...).stdout, "already initialized")

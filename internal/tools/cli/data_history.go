@@ -1,17 +1,21 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"strconv"
-	"text/tabwriter"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"bunting.example/wqkv/client"
 	"bunting.example/wqkv/internal/tools/bulk"
+)
+
+const (
+	tableTimeFormat   = "2006-01-02T15:04:05.000Z"
+	changeTableHeader = "TIME\tVERSION\tKIND\tDELTA\tAFTER\tCOUNTERPARTY\tIDENTITY\tMETADATA"
 )
 
 type jsonChange struct {
@@ -21,10 +25,17 @@ type jsonChange struct {
 	Delta   int64             `json:"delta"`
 	Balance *int64            `json:"balance,omitempty"`
 	bulk.JSONValue
-	Counterparty string `json:"counterparty,omitempty"`
+	Counterparty string          `json:"counterparty,omitempty"`
+	Legs         []jsonChangeLeg `json:"legs,omitempty"`
 	jsonIdentity
 	Metadata string    `json:"metadata,omitempty"`
 	Time     time.Time `json:"time,omitzero"`
+}
+
+type jsonChangeLeg struct {
+	LegIndex     int    `json:"leg_index"`
+	Counterparty string `json:"counterparty"`
+	Amount       int64  `json:"amount"`
 }
 
 func buildJSONChange(change client.Change) jsonChange {
@@ -37,6 +48,9 @@ func buildJSONChange(change client.Change) jsonChange {
 		jsonIdentity: writeIdentity{RequestID: change.RequestID, IdempotencyKey: change.IdempotencyKey}.convertToJSON(),
 		Metadata:     change.Metadata,
 		Time:         change.Time.UTC(),
+	}
+	for _, leg := range change.Legs {
+		result.Legs = append(result.Legs, jsonChangeLeg(leg))
 	}
 	if change.HasBalance {
 		result.Balance = &change.Balance
@@ -85,7 +99,7 @@ func printHistory(command *cobra.Command, store *client.Client, request client.L
 		if err != nil {
 			return printer.printFailure(err, request.Cursor)
 		}
-		if err := printChanges(printer, page.Changes); err != nil {
+		if err := printTablePage(printer, changeTableHeader, page.Changes, buildJSONChange, printChangeRow); err != nil {
 			return err
 		}
 		request.Cursor = page.Cursor
@@ -99,19 +113,6 @@ func printHistory(command *cobra.Command, store *client.Client, request client.L
 	}
 }
 
-func printChanges(printer *pagePrinter, changes []client.Change) error {
-	table := tabwriter.NewWriter(printer.output, 0, 0, 2, ' ', 0)
-	if !printer.isJSON && printer.elementCount == 0 && len(changes) > 0 {
-		fmt.Fprintln(table, "TIME\tVERSION\tKIND\tDELTA\tAFTER\tCOUNTERPARTY\tIDENTITY\tMETADATA")
-	}
-	for _, change := range changes {
-		if err := printer.printElement(buildJSONChange(change), func() { printChangeRow(table, change) }); err != nil {
-			return err
-		}
-	}
-	return errors.Join(table.Flush(), printer.endPage())
-}
-
 func printChangeRow(output io.Writer, change client.Change) {
 	after := ""
 	if change.HasBalance {
@@ -119,10 +120,26 @@ func printChangeRow(output io.Writer, change client.Change) {
 	} else if change.Value != nil {
 		after = strconv.Quote(string(change.Value))
 	}
-	identity := escapeText(change.IdempotencyKey)
-	if change.RequestID != (client.RequestID{}) {
-		identity = change.RequestID.String()
+	identity := formatIdentityCell(change.RequestID, change.IdempotencyKey)
+	fmt.Fprintf(output, "%s\t%d\t%s\t%+d\t%s\t%s\t%s\t%s\n", change.Time.UTC().Format(tableTimeFormat), change.Version,
+		escapeText(string(change.Kind)), change.Delta, after, formatCounterparties(change), identity, escapeText(change.Metadata))
+}
+
+func formatIdentityCell(id client.RequestID, idempotencyKey string) string {
+	if id != (client.RequestID{}) {
+		return id.String()
 	}
-	fmt.Fprintf(output, "%s\t%d\t%s\t%+d\t%s\t%s\t%s\t%s\n", change.Time.UTC().Format("2006-01-02T15:04:05.000Z"), change.Version,
-		escapeText(string(change.Kind)), change.Delta, after, escapeText(change.Counterparty), identity, escapeText(change.Metadata))
+	return escapeText(idempotencyKey)
+}
+
+// formatCounterparties gives each of several counterparties its amount.
+func formatCounterparties(change client.Change) string {
+	if len(change.Legs) < 2 {
+		return escapeText(change.Counterparty)
+	}
+	var cells []string
+	for _, leg := range change.Legs {
+		cells = append(cells, fmt.Sprintf("%s (%d)", escapeText(leg.Counterparty), leg.Amount))
+	}
+	return strings.Join(cells, ", ")
 }

@@ -22,7 +22,6 @@ func listKinds(changes []jsonChange) (kinds []string) {
 
 func TestHistoryAndLookupCommands(t *testing.T) {
 	startTestCluster(t, 5)
-	runCommand(t, exitSuccess, "settings", "set", "history_retention=720h")
 	const metadata = "a\tb\n\x1b[2J<script>"
 	for _, arguments := range [][]string{
 		{"put", "a", "100"},
@@ -89,4 +88,17 @@ func TestHistoryAndLookupCommands(t *testing.T) {
 	// The write follows the shard's entry for the setting.
 	runCommand(t, exitSuccess, "put", "a", "1")
 	requireSubstring(t, runCommand(t, exitFailedPrecondition, "history", "a").stderr, "wqkv settings set history_retention=720h")
+}
+
+func TestImportGivesEachRowItsMetadata(t *testing.T) {
+	startTestCluster(t, 5)
+	arguments := []string{"import", writeImportFile(t, "account,balance\nalice,10\nbob,20\n"), "--expect-rows=2", "--expect-sum=30", "--metadata"}
+	requireSubstring(t, runCommand(t, exitUsage, append(arguments, "\xff")...).stderr, "metadata is not valid UTF-8")
+	runCommand(t, exitSuccess, append(arguments, "migration 7")...)
+	for _, key := range []string{"alice", "bob"} {
+		changes := runJSONCommand[jsonHistory](t, exitSuccess, "history", key).Changes
+		if len(changes) != 1 || changes[0].Kind != "import" || changes[0].Metadata != "migration 7" {
+			t.Errorf("the history of %s is %+v, expected one import with the metadata", key, changes)
+		}
+	}
 }

@@ -48,16 +48,18 @@ var exitCodesByState = map[client.State]int{client.StateNotFound: exitRejected, 
 
 func printLookup(command *cobra.Command, result client.LookupResult, id writeIdentity) error {
 	report := struct {
-		State     client.State  `json:"state"`
-		Reason    client.Reason `json:"reason,omitempty"`
-		Balance   int64         `json:"balance"`
-		Version   uint64        `json:"version"`
-		ExpiresAt time.Time     `json:"expires_at,omitzero"`
+		State          client.State  `json:"state"`
+		Reason         client.Reason `json:"reason,omitempty"`
+		FailedLegIndex int           `json:"failed_leg_index"`
+		Refunded       bool          `json:"refunded"`
+		Balance        int64         `json:"balance"`
+		Version        uint64        `json:"version"`
+		ExpiresAt      time.Time     `json:"expires_at,omitzero"`
 		jsonIdentity
-	}{result.State, result.Reason, result.Balance, result.Version, result.ExpiresAt.UTC(), id.convertToJSON()}
+	}{result.State, result.Reason, result.FailedLegIndex, result.Refunded, result.Balance, result.Version, result.ExpiresAt.UTC(), id.convertToJSON()}
 	err := printResult(command, report, func(output io.Writer) {
 		fmt.Fprintf(output, "state:\t%s\n", result.State)
-		printOutcomeDetails(output, result.Reason, result.Version, result.ExpiresAt)
+		printOutcomeDetails(output, result.Reason, result.FailedLegIndex, result.Refunded, result.Version, result.ExpiresAt)
 	})
 	if exitCode, ok := exitCodesByState[result.State]; ok && err == nil {
 		return printedOutcomeError{fmt.Errorf("the write's state is %s", result.State), exitCode}

@@ -15,12 +15,16 @@ type jsonEntry struct {
 	Found bool   `json:"found"`
 	bulk.JSONValue
 	Version uint64 `json:"version"`
+	Balance *int64 `json:"balance,omitempty"`
 }
 
 func buildJSONEntry(entry client.Entry) jsonEntry {
 	result := jsonEntry{Key: entry.Key, Found: entry.Found, Version: entry.Version}
 	if entry.Found {
 		result.JSONValue = bulk.BuildJSONValue(entry.Value)
+	}
+	if balance, ok := entry.GetBalance(); ok {
+		result.Balance = &balance
 	}
 	return result
 }

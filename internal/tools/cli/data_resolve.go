@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,18 +29,23 @@ func newResolveCommand() *cobra.Command {
 			return newUsageError("resolve needs the original command, as in `wqkv resolve add account/1 -30 --request-id ID`")
 		},
 	}
-	for _, write := range newWriteCommands() {
+	accountWrites := newAccountWriteCommands()
+	writes := newWriteCommands()
+	for _, write := range slices.Concat(writes, accountWrites) {
 		write.Short = "Settle a failed " + write.Name()
 		write.Long = command.Long
 		write.Example = ""
 		write.MarkFlagsOneRequired("request-id", "idempotency-key")
-		command.AddCommand(write)
 	}
+	command.AddCommand(writes...)
+	command.AddCommand(newParentCommand("account", "Settle a failed account create or account update", accountWrites...))
 	return command
 }
 
 // isResolving reports whether the command of a write was called under resolve.
-func isResolving(command *cobra.Command) bool { return command.Parent().Name() == "resolve" }
+func isResolving(command *cobra.Command) bool {
+	return strings.Fields(command.CommandPath())[1] == "resolve"
+}
 
 func resolveWrite(command *cobra.Command, flags *clientFlags, write client.Write, id writeIdentity) error {
 	store, err := flags.openClient(command.Context())
@@ -47,7 +54,7 @@ func resolveWrite(command *cobra.Command, flags *clientFlags, write client.Write
 	}
 	defer store.Close()
 	result, err := store.Resolve(command.Context(), write)
-	if errors.Is(err, client.ErrInvalidArgument) || errors.Is(err, client.ErrFailedPrecondition) {
+	if errors.Is(err, client.ErrInvalidArgument) || errors.Is(err, client.ErrFailedPrecondition) || errors.Is(err, client.ErrPermissionDenied) {
 		return err
 	}
 	if err != nil {
@@ -62,9 +69,15 @@ var exitCodesByOutcome = map[client.Outcome]int{
 }
 
 // printOutcomeDetails omits the zero values, and the reason of a cancellation, which repeats the outcome.
-func printOutcomeDetails(output io.Writer, reason client.Reason, version uint64, expiresAt time.Time) {
+func printOutcomeDetails(output io.Writer, reason client.Reason, failedLegIndex int, isRefunded bool, version uint64, expiresAt time.Time) {
 	if reason != "" && reason != client.ReasonCanceled {
 		fmt.Fprintf(output, "reason:\t%s\n", reason)
+	}
+	if failedLegIndex != 0 {
+		fmt.Fprintf(output, "failed leg index:\t%d\n", failedLegIndex)
+	}
+	if isRefunded {
+		fmt.Fprintln(output, "refunded:\ttrue")
 	}
 	if version != 0 {
 		fmt.Fprintf(output, "version:\t%d\n", version)
@@ -76,20 +89,22 @@ func printOutcomeDetails(output io.Writer, reason client.Reason, version uint64,
 
 func printResolution(command *cobra.Command, result client.ResolveResult, id writeIdentity) error {
 	report := struct {
-		Outcome   client.Outcome `json:"outcome"`
-		Applied   *bool          `json:"applied,omitempty"`
-		Reason    client.Reason  `json:"reason,omitempty"`
-		Balance   int64          `json:"balance"`
-		Version   uint64         `json:"version"`
-		ExpiresAt time.Time      `json:"expires_at,omitzero"`
+		Outcome        client.Outcome `json:"outcome"`
+		Applied        *bool          `json:"applied,omitempty"`
+		Reason         client.Reason  `json:"reason,omitempty"`
+		FailedLegIndex int            `json:"failed_leg_index"`
+		Refunded       bool           `json:"refunded"`
+		Balance        int64          `json:"balance"`
+		Version        uint64         `json:"version"`
+		ExpiresAt      time.Time      `json:"expires_at,omitzero"`
 		jsonIdentity
-	}{result.Outcome, nil, result.Reason, result.Balance, result.Version, result.ExpiresAt.UTC(), id.convertToJSON()}
+	}{result.Outcome, nil, result.Reason, result.FailedLegIndex, result.Refunded, result.Balance, result.Version, result.ExpiresAt.UTC(), id.convertToJSON()}
 	if result.Outcome == client.OutcomeApplied || result.Reason != "" {
 		report.Applied = new(result.Outcome == client.OutcomeApplied)
 	}
 	err := printResult(command, report, func(output io.Writer) {
 		fmt.Fprintf(output, "outcome:\t%s\n", result.Outcome)
-		printOutcomeDetails(output, result.Reason, result.Version, result.ExpiresAt)
+		printOutcomeDetails(output, result.Reason, result.FailedLegIndex, result.Refunded, result.Version, result.ExpiresAt)
 	})
 	if err == nil && result.Outcome != client.OutcomeApplied {
 		return printedOutcomeError{fmt.Errorf("the write is %s", result.Outcome), exitCodesByOutcome[result.Outcome]}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/tools/bulk"
 )
 
 const (
@@ -104,8 +105,10 @@ func printFeed(command *cobra.Command, store *client.Client, request *client.Wat
 func printChangeLines(output io.Writer, changes []client.Change, buffers []bytes.Buffer) error {
 	var group errgroup.Group
 	chunks := slices.Collect(slices.Chunk(changes, max(len(changes)/len(buffers)+1, minEncoderChanges)))
+	lines := make([][]byte, len(chunks))
 	for index, chunk := range chunks {
 		group.Go(func() error {
+			buffers[index].Reset()
 			encoder := json.NewEncoder(&buffers[index])
 			encoder.SetEscapeHTML(false)
 			for _, change := range chunk {
@@ -113,12 +116,13 @@ func printChangeLines(output io.Writer, changes []client.Change, buffers []bytes
 					return err
 				}
 			}
+			lines[index] = bulk.EscapeJSON(buffers[index].Bytes())
 			return nil
 		})
 	}
 	err := group.Wait()
 	for index := 0; err == nil && index < len(chunks); index++ {
-		_, err = buffers[index].WriteTo(output)
+		_, err = output.Write(lines[index])
 	}
 	return err
 }

@@ -58,7 +58,6 @@ func TestWatchCommand(t *testing.T) {
 	startTestCluster(t, 5)
 	runCommand(t, exitSuccess, "put", "a/1", "100")
 	runCommand(t, exitSuccess, "put", "b/1", "0")
-	runCommand(t, exitSuccess, "settings", "set", "history_retention=720h")
 	runCommand(t, exitUsage, "watch", "--cursor=")
 	runCommand(t, exitUsage, "watch", "--cursor=x")
 	runCommand(t, exitUsage, "watch", "--cursor=x", "--with-snapshot")

@@ -16,13 +16,16 @@ import (
 )
 
 type jsonWriteResult struct {
-	Applied     bool          `json:"applied"`
-	Reason      client.Reason `json:"reason,omitempty"`
-	Balance     *int64        `json:"balance,omitempty"`
-	FromBalance *int64        `json:"from_balance,omitempty"`
-	ExpiresAt   time.Time     `json:"expires_at,omitzero"`
+	Applied        bool          `json:"applied"`
+	Reason         client.Reason `json:"reason,omitempty"`
+	FailedLegIndex *int          `json:"failed_leg_index,omitempty"`
+	Refunded       bool          `json:"refunded,omitempty"`
+	Balance        *int64        `json:"balance,omitempty"`
+	FromBalance    *int64        `json:"from_balance,omitempty"`
+	ExpiresAt      time.Time     `json:"expires_at,omitzero"`
 	bulk.JSONValue
-	Version uint64 `json:"version"`
+	Version      *uint64 `json:"version,omitempty"`
+	RulesVersion *uint64 `json:"rules_version,omitempty"`
 	jsonIdentity
 }
 
@@ -31,7 +34,7 @@ func newWriteCommands() []*cobra.Command {
 		newPutCommand(), newAddCommand(), newDeleteCommand(), newTransferCommand(), newHoldCommand(), newCaptureCommand(), newVoidCommand(),
 	}
 	for _, command := range commands {
-		command.Flags().String("metadata", "", "`text` of up to 256 bytes, which the history shows with the change")
+		addMetadataFlag(command)
 	}
 	return commands
 }
@@ -41,7 +44,8 @@ type commonFields struct {
 	requestID      *client.RequestID
 	idempotencyKey *string
 	firstSentAt    *time.Time
-	metadata       *string
+	// metadata is nil for a write that takes none.
+	metadata *string
 }
 
 // runWrite completes request with the identity and the metadata from the flags, and resolves or sends it.
@@ -58,7 +62,9 @@ func runWrite[Request client.Write](
 	*fields.requestID = id.RequestID
 	*fields.idempotencyKey = id.IdempotencyKey
 	*fields.firstSentAt = f.firstSentAt
-	*fields.metadata = command.Flag("metadata").Value.String()
+	if fields.metadata != nil {
+		*fields.metadata = command.Flag("metadata").Value.String()
+	}
 	if isResolving(command) {
 		return resolveWrite(command, f.clientFlags, *request, id)
 	}
@@ -75,8 +81,9 @@ func runWrite[Request client.Write](
 	if err != nil {
 		return f.explainFailure(id, err)
 	}
-	report := jsonWriteResult{Applied: result.Applied, Reason: result.Reason, Version: result.Version, jsonIdentity: id.convertToJSON()}
+	report := jsonWriteResult{Applied: result.Applied, Reason: result.Reason, Version: &result.Version, jsonIdentity: id.convertToJSON()}
 	report.ExpiresAt = result.ExpiresAt.UTC()
+	report.Refunded = result.Refunded
 	addDetails(result, &report)
 	signal.Ignore(syscall.SIGPIPE) // a closed pipe would end the process before it reports the identity
 	err = printResult(command, report, func(output io.Writer) {
@@ -90,7 +97,17 @@ func runWrite[Request client.Write](
 		if report.Value != nil || report.ValueBase64 != nil {
 			fmt.Fprintf(output, "value:\t%s\n", escapeText(string(result.Value)))
 		}
-		fmt.Fprintf(output, "version:\t%d\n", result.Version)
+		if report.Version != nil {
+			fmt.Fprintf(output, "version:\t%d\n", result.Version)
+		} else {
+			fmt.Fprintf(output, "rules version:\t%d\n", result.Version)
+		}
+		if report.FailedLegIndex != nil {
+			fmt.Fprintf(output, "failed leg index:\t%d\n", result.FailedLegIndex)
+		}
+		if result.Refunded {
+			fmt.Fprintln(output, "refunded:\ttrue")
+		}
 		if !report.ExpiresAt.IsZero() {
 			fmt.Fprintf(output, "expires at:\t%s\n", report.ExpiresAt.Format(time.RFC3339Nano))
 		}
@@ -256,4 +273,8 @@ func newRequestIDCommand() *cobra.Command {
 	// A script can then pass the same flags to every data command.
 	addClientFlags(command)
 	return command
+}
+
+func addMetadataFlag(command *cobra.Command) *string {
+	return command.Flags().String("metadata", "", "`text` of up to 256 bytes, which the history shows with the change")
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"math"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
@@ -46,5 +47,32 @@ func TestInitWaitsForEachShardOnceAndNamesTheRest(t *testing.T) {
 	requireSubstring(t, output.stderr, "node n7 is down")
 	if count := cluster.statusCount.Load(); count != 3 {
 		t.Errorf("init asked for %d statuses, expected 3", count)
+	}
+}
+
+// handoverCluster has another shard without a leader in each of its first handoverCount statuses.
+type handoverCluster struct {
+	unsteadyCluster
+	handoverCount uint32
+}
+
+func (c *handoverCluster) GetClusterStatus(context.Context, *connect.Request[wqkvv1.GetClusterStatusRequest]) (*connect.Response[wqkvv1.ClusterStatus], error) {
+	status := &wqkvv1.ClusterStatus{Nodes: []*wqkvv1.NodeSummary{{Zone: "a"}, {Zone: "b"}}, HasCriticalZones: true}
+	if count := c.statusCount.Add(1); count <= c.handoverCount {
+		status.ShardsNotServing = []uint32{count}
+	}
+	return connect.NewResponse(status), nil
+}
+
+func TestInitJudgesZonesAfterAHandover(t *testing.T) {
+	for handoverCount, expected := range map[uint32]string{
+		2:              "Every shard survives the loss of any one zone",
+		math.MaxUint32: "is unknown for the 1 shards that do not serve",
+	} {
+		_, handler := wqkvv1connect.NewAdminHandler(&handoverCluster{handoverCount: handoverCount})
+		running, stopped := httptest.NewServer(handler), httptest.NewServer(handler)
+		t.Cleanup(running.Close)
+		stopped.Close()
+		requireSubstring(t, runCommand(t, 0, "init", stopped.URL, running.URL).stdout, expected)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/core/damping"
+	"bunting.example/wqkv/internal/monitoring/clusterstatus"
 )
 
 // membershipCall is the admin call that starts or resumes a change. name is
@@ -34,7 +35,7 @@ func newNodeCommand() *cobra.Command {
 	})
 	remove := addMembershipAction(&cobra.Command{
 		Use:     "remove NODE",
-		Short:   "Drain a running or dead node, then retire its name",
+		Short:   "Drain a running or dead node, then remove it from the cluster",
 		Example: "  wqkv node remove n3",
 		Args:    expectArguments("NODE"),
 	}, "The node is removed and can be stopped.", callRemoveNode)
@@ -98,7 +99,7 @@ func addMembershipAction(command *cobra.Command, doneMessage string, call member
 		}
 		if *skipsWait {
 			return printResult(command, response, func(output io.Writer) {
-				fmt.Fprintln(output, "The change has started; 'wqkv status' shows the moves. Repeat the command to wait for them and finish it.")
+				fmt.Fprintln(output, "The change has started; 'wqkv status' shows the moves, and which zones' loss the shards survive. Repeat the command to wait for them and finish it.")
 			})
 		}
 		moves, pollChange := newMoveTracker(addresses, response.GetJoiningNodes()...), call
@@ -106,6 +107,7 @@ func addMembershipAction(command *cobra.Command, doneMessage string, call member
 			pollChange = callRemoveNode // the rest does not depend on the new node's address
 		}
 		var message string
+		var status *wqkvv1.ClusterStatus
 		if err := pollUntilDone(ctx, admin.progress, func() (string, error) {
 			if !response.GetDone() {
 				next, err := pollChange(ctx, admin, name, addresses)
@@ -114,13 +116,18 @@ func addMembershipAction(command *cobra.Command, doneMessage string, call member
 				}
 				response.MapVersion, response.Done, response.ShardsRemaining = next.GetMapVersion(), next.GetDone(), next.GetShardsRemaining()
 			}
-			status, err := admin.getStatus(ctx, &wqkvv1.GetClusterStatusRequest{IncludeShards: true}, response.GetMapVersion())
+			status, err = admin.getStatus(ctx, &wqkvv1.GetClusterStatusRequest{IncludeShards: true}, response.GetMapVersion())
 			if !response.GetDone() {
 				return fmt.Sprintf("%d shards have yet to leave the node%s", response.GetShardsRemaining(), describeBlockers(status, name)), err
 			}
 			if command.Name() == "add" && isReadmission(response, status) {
 				message = readmissionMessage
-				return describeAbsentNodes(status, response.GetJoiningNodes()), err
+				absence := describeAbsentNodes(status, response.GetJoiningNodes())
+				if absence != "" && err == nil {
+					// A copy at a new address can take its peers' addresses only once it has replayed its log.
+					_, err = call(ctx, admin, name, addresses)
+				}
+				return absence, err
 			}
 			message = doneMessage
 			return moves.describeRemaining(status, response.GetMapVersion()), err
@@ -130,7 +137,11 @@ func addMembershipAction(command *cobra.Command, doneMessage string, call member
 		if moves.deferredCount > 0 {
 			command.PrintErrf("note: after faults, %d shards have a substitute for a new node; their replicas move to it within %v\n", moves.deferredCount, damping.Window)
 		}
-		return printResult(command, response, func(output io.Writer) { fmt.Fprintln(output, message) })
+		response.CriticalZones = status.GetCriticalZones()
+		return printResult(command, response, func(output io.Writer) {
+			fmt.Fprintln(output, message)
+			fmt.Fprintln(output, escapeMessage(clusterstatus.DescribeZoneLoss(status)))
+		})
 	}
 	return command
 }

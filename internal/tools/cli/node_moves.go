@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
-	"bunting.example/wqkv/internal/core/planner"
 	"bunting.example/wqkv/internal/monitoring/clusterstatus"
 )
 
@@ -41,7 +40,7 @@ func (t *moveTracker) describeRemaining(status *wqkvv1.ClusterStatus, mapVersion
 			return clusterstatus.DescribeAdmission([]*wqkvv1.NodeSummary{node})
 		}
 		if node.GetHealth() != clusterstatus.Healthy {
-			return fmt.Sprintf("waiting for node %s, which is %s: %s", node.GetName(), node.GetHealth(), planner.DescribeRemedy(node.GetName()))
+			return clusterstatus.AppendRemedy(fmt.Sprintf("waiting for node %s, which is %s", node.GetName(), clusterstatus.FormatHealth(node)), node)
 		}
 		joiningNodes[node.GetName()] = node
 	}
@@ -104,8 +103,9 @@ func describeBlockers(status *wqkvv1.ClusterStatus, leavingName string) string {
 	return clauses
 }
 
-// describeBlockedMoves returns a clause for each faulty node that an awaited shard lacks, and for the other causes that their leaders report.
-func describeBlockedMoves(status *wqkvv1.ClusterStatus, isAwaited func(*wqkvv1.ShardStatus) bool) (clauses string) {
+// describeBlockedMoves returns a clause for the first faulty node that an awaited shard lacks, or else for the first cause that
+// their leaders report. It only counts the others, since a large change has one for nearly every node.
+func describeBlockedMoves(status *wqkvv1.ClusterStatus, isAwaited func(*wqkvv1.ShardStatus) bool) string {
 	awaitedShards, missingNames := map[uint32]bool{}, map[string]bool{}
 	for _, shard := range status.GetShards() {
 		if !isAwaited(shard) {
@@ -116,17 +116,23 @@ func describeBlockedMoves(status *wqkvv1.ClusterStatus, isAwaited func(*wqkvv1.S
 			missingNames[name] = missingNames[name] || !clusterstatus.HasMember(shard, name)
 		}
 	}
-	var faultyNames []string
+	var faultyNames, causes []string
 	for _, node := range status.GetNodes() {
 		if name := node.GetName(); node.GetHealth() != clusterstatus.Healthy && missingNames[name] {
 			faultyNames = append(faultyNames, name)
-			clauses += fmt.Sprintf("; %s should take replicas but is %s: %s", name, node.GetHealth(), planner.DescribeRemedy(name))
+			causes = append(causes, clusterstatus.AppendRemedy(fmt.Sprintf("%s should take replicas but is %s", name, clusterstatus.FormatHealth(node)), node))
 		}
 	}
 	for _, blocked := range status.GetBlockedMoves() {
 		if !slices.Contains(faultyNames, blocked.GetNode()) && slices.ContainsFunc(blocked.GetShards(), func(shard uint32) bool { return awaitedShards[shard] }) {
-			clauses += "; " + blocked.GetReason()
+			causes = append(causes, clusterstatus.DescribeBlockedMove(status, blocked))
 		}
 	}
-	return clauses
+	switch len(causes) {
+	case 0:
+		return ""
+	case 1:
+		return "; " + causes[0]
+	}
+	return fmt.Sprintf("; %s (and %d more causes; see 'wqkv status')", causes[0], len(causes)-1)
 }

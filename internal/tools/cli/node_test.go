@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"fmt"
 	"testing"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/core/planner"
 )
 
 func TestMembershipChangeWaitsOnlyForJoiningNodes(t *testing.T) {
@@ -83,4 +85,20 @@ func TestMembershipChangeFindsJoiningNodeByNameAndNamesItsBlockers(t *testing.T)
 	if remaining := moves.describeRemaining(status, 0); remaining != "" {
 		t.Errorf("after the join: got %q, expected the change to be done", remaining)
 	}
+}
+
+func TestLargeChangePrintsShortLineAndSparesBusyNodes(t *testing.T) {
+	status := &wqkvv1.ClusterStatus{Shards: []*wqkvv1.ShardStatus{{Members: []*wqkvv1.Member{{Node: "old"}}}}}
+	for index := range 60 {
+		name := fmt.Sprint("n", index)
+		status.Nodes = append(status.Nodes, &wqkvv1.NodeSummary{Name: name, Health: "slow", FaultySeconds: 5})
+		reason := name + " should take replicas, but their leader finds it slow: " + planner.DescribeRemedy(name)
+		status.BlockedMoves = append(status.BlockedMoves, &wqkvv1.BlockedMove{Node: name, Reason: reason, Shards: []uint32{0}})
+	}
+	const expected = "; n0 should take replicas, but their leader finds it slow (and 59 more causes; see 'wqkv status')"
+	if actual := describeBlockers(status, "old"); actual != expected {
+		t.Errorf("the blockers are %q, expected %q", actual, expected)
+	}
+	status.Nodes[0].FaultySeconds = 90
+	requireSubstring(t, describeBlockers(status, "old"), "wqkv node replace n0")
 }

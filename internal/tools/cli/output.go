@@ -14,6 +14,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/durationpb"
+
+	"bunting.example/wqkv/internal/tools/bulk"
 )
 
 func isJSONOutput(command *cobra.Command) bool { return command.Flag("json").Value.String() == "true" }
@@ -33,7 +35,17 @@ func printJSON(output io.Writer, value any) error {
 	if message, isMessage := value.(proto.Message); isMessage {
 		value = convertMessage(message.ProtoReflect())
 	}
-	return json.NewEncoder(output).Encode(value)
+	encoded, err := marshalJSON(value)
+	if err == nil {
+		_, err = output.Write(append(encoded, '\n'))
+	}
+	return err
+}
+
+// marshalJSON returns JSON that is safe for a terminal.
+func marshalJSON(value any) ([]byte, error) {
+	encoded, err := json.Marshal(value)
+	return bulk.EscapeJSON(encoded), err
 }
 
 // convertMessage returns every field of message for encoding/json. protojson is

@@ -2,9 +2,10 @@ package cli
 
 import (
 	"bufio"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 )
@@ -56,9 +57,23 @@ func (p *pagePrinter) printElement(element any, printText func()) error {
 	if p.elementCount > 1 {
 		fmt.Fprint(p.output, ",")
 	}
-	encoded, err := json.Marshal(element)
+	encoded, err := marshalJSON(element)
 	fmt.Fprintf(p.output, "%s", encoded)
 	return err
+}
+
+// printTablePage prints one page of rows, as text in aligned columns. Only the first page has header.
+func printTablePage[Row, JSONRow any](p *pagePrinter, header string, rows []Row, buildJSON func(Row) JSONRow, printRow func(io.Writer, Row)) error {
+	table := tabwriter.NewWriter(p.output, 0, 0, 2, ' ', 0)
+	if !p.isJSON && p.elementCount == 0 && len(rows) > 0 {
+		fmt.Fprintln(table, header)
+	}
+	for _, row := range rows {
+		if err := p.printElement(buildJSON(row), func() { printRow(table, row) }); err != nil {
+			return err
+		}
+	}
+	return errors.Join(table.Flush(), p.endPage())
 }
 
 func (p *pagePrinter) endPage() error {
@@ -82,7 +97,7 @@ func (p *pagePrinter) printFailure(failure error, cursor string) error {
 		return failure
 	}
 	report, exitCode := buildJSONError(failure)
-	encoded, err := json.Marshal(report)
+	encoded, err := marshalJSON(report)
 	if err != nil {
 		return err
 	}

@@ -54,7 +54,7 @@ func TestRestoredRowsPassAFenceAheadOfThisMachine(t *testing.T) {
 	t.Setenv("WQKV_ENDPOINTS", strings.Join(nodes.ListEndpoints(), ","))
 	// A measured offset is too low by up to a round trip.
 	earliestMs := time.Now().Add(offset - time.Minute).UnixMilli()
-	runCommand(t, exitSuccess, "restore", directory)
+	runCommand(t, exitSuccess, "restore", directory, "--accept-shorter-retention") // the scripted map has no history
 	if fenceMs.Load() < earliestMs || rowMs.Load() < fenceMs.Load() {
 		t.Errorf("the fence is at %d and the row's request ID at %d, expected %d <= fence <= row", fenceMs.Load(), rowMs.Load(), earliestMs)
 	}

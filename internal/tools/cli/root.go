@@ -62,7 +62,7 @@ func newRootCommand() *cobra.Command {
 	root.PersistentFlags().Bool("json", false, "print JSON")
 	addCommandGroup(root, "Data",
 		append(newWriteCommands(), newGetCommand(), newScanCommand(), newHistoryCommand(), newLookupCommand(), newWatchCommand(),
-			newResolveCommand(), newRequestIDCommand())...)
+			newAccountCommand(), newHoldsCommand(), newResolveCommand(), newRequestIDCommand())...)
 	addCommandGroup(root, "Cluster", newDevCommand(), newServerCommand(), newProxyCommand(), newInitCommand(), newCertsCommand(),
 		newStatusCommand(), newSettingsCommand(), newShardCommand(), newNodeCommand(), newRecoverCommand())
 	addCommandGroup(root, "Bulk data", newImportCommand(), newExportCommand(), newBackupCommand(), newRestoreCommand())

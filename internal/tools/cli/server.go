@@ -46,7 +46,7 @@ func addServerFlags(command *cobra.Command) func() (config server.Config, maxPro
 	config.BinaryVersion = readBuildInfo().Version
 	flags := command.Flags()
 	configPath := flags.String("config", "", "TOML `file` of settings, with the flag names as keys")
-	flags.StringVar(&config.Name, "name", "", "the node's name, never reused in a cluster (required)")
+	flags.StringVar(&config.Name, "name", "", "the node's name, unique in its cluster (required)")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` of the node's log and checkpoints (required)")
 	flags.StringVar(&config.ClusterName, "cluster-name", config.ClusterName, "the cluster's name; another cluster's data directory is refused")
 	rejoinClusterID := flags.String("rejoin-cluster-id", "", "rejoin the cluster with this `ID` from an empty or copied data directory, at the same address and without 'wqkv node add'")
@@ -58,6 +58,7 @@ func addServerFlags(command *cobra.Command) func() (config server.Config, maxPro
 	flags.IntVar(&config.Capacity, "capacity", config.Capacity, "relative share of replicas and leaders; by default 2 * CPUs - 1, at most 7")
 	addTLSFlags(flags, &config.TLS)
 	flags.StringVar(&config.DenyListFile, "tls-deny-list", "", "`file` of revoked certificate names, one per line; reread every second")
+	flags.StringVar(&config.GrantsFile, "tls-grants", "", "TOML `file` that limits each read and write certificate to operations on key prefixes; reread every second")
 	flags.IntVar(&config.MaxClientConnections, "max-client-connections", config.MaxClientConnections, "with TLS, the most connections of the monitor, read and write roles")
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow listening beyond loopback without TLS; every caller then has full access")
 	flags.BoolVar(&config.EnableFaultInjection, "enable-fault-injection", false, "accept 'wqkv fault', for tests and drills")

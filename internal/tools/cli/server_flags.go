@@ -43,7 +43,7 @@ func newTuningFlags(config *server.Config) *tuningFlags {
 	flags.Var((*sizeValue)(&config.MinFreeDiskBytes), "min-free-disk", "free disk space below which a node refuses new data (default 256MiB)")
 	flags.Var((*sizeValue)(&config.Engine.MinLogBytes), "min-log-size", "log size below which no checkpoint is written")
 	archive := &config.Engine.Archive
-	flags.Var((*sizeValue)(&archive.TailBytes), "archive-tail-size", "size at which a shard's recent outcomes become an archive file; its history then takes twice that; lower it only for tests")
+	flags.Var((*sizeValue)(&archive.TailBytes), "archive-tail-size", "size at which a shard's recent outcomes become an archive file; its history then takes eight times that; lower it only for tests")
 	flags.Var((*sizeValue)(&f.archiveFileBytes), "archive-file-size", "size of a merged archive file, at most 1/64 of --memory-limit; lower it only for tests")
 	flags.Var((*sizeValue)(&archive.FilterBytes), "archive-filter-memory", "memory for the filters that spare a new write a read of the archive (default and maximum: 1/4 of --memory-limit)")
 	flags.IntVar(&config.Engine.MaxPendingRequests, "max-pending-requests", config.Engine.MaxPendingRequests, "unanswered requests above which a node refuses new ones")

@@ -11,6 +11,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/monitoring/clusterstatus"
 )
 
 func newShardCommand() *cobra.Command {
@@ -88,7 +89,7 @@ func printShardStatus(command *cobra.Command, status *wqkvv1.ShardStatus) error 
 	return printResult(command, status, func(output io.Writer) {
 		fmt.Fprintf(output, "shard:\t%d\nepoch:\t%d\nleader:\t%s\nvotes:\t%s\nread threshold:\t%d\nwrite threshold:\t%d\nlast change:\t%s\nserving:\t%t\nkeys:\t%d\n",
 			status.GetShard(), status.GetEpoch(), escapeText(cmp.Or(status.GetLeader(), "unknown")), formatVotes(status.GetMembers()),
-			status.GetReadThreshold(), status.GetWriteThreshold(), escapeText(cmp.Or(status.GetReason(), "none")), status.GetServing(), status.GetKeyCount())
+			status.GetReadThreshold(), status.GetWriteThreshold(), escapeText(cmp.Or(clusterstatus.Tenses{}.RestateCause(status.GetReason()), "none")), status.GetServing(), status.GetKeyCount())
 	})
 }
 

@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -57,7 +60,15 @@ func (f *snapshotFlags) checkConsistency(command *cobra.Command, consistency bac
 // printTotals accepts nil totals.
 func printTotals(output io.Writer, consistency backup.Consistency, totals *backup.Totals) {
 	fmt.Fprintf(output, "consistency:\t%s\n", consistency)
-	if totals != nil {
+	if totals == nil {
+		return
+	}
+	if totals.Assets == nil {
 		fmt.Fprintf(output, "balances:\t%s\nheld:\t%s\nin transit:\t%s\nsum:\t%s\n", totals.Balances, totals.Held, totals.InTransit, totals.Sum)
+	}
+	for _, asset := range slices.Sorted(maps.Keys(totals.Assets)) {
+		amounts := totals.Assets[asset]
+		fmt.Fprintf(output, "sum of %s:\t%s (balances %s, held %s, in transit %s)\n",
+			cmp.Or(escapeText(asset), "plain keys"), amounts.Sum, amounts.Balances, amounts.Held, amounts.InTransit)
 	}
 }

@@ -41,7 +41,7 @@ func TestExportStartsAgainAfterLossOfSnapshot(t *testing.T) {
 	runCommand(t, exitSuccess, buildImportArguments(t, writeImportFile(t, content))...)
 	attemptCount, visitedCount := 0, 0
 	var stream strings.Builder
-	_, err := exportRows(t.Context(), &stream, importfile.FormatCSV, spoolDirectory, func(restarts *backup.SnapshotRestarts, visit func(key, value []byte) error) (backup.ExportSummary, error) {
+	_, err := exportRows(t.Context(), &stream, importfile.FormatCSV, spoolDirectory, func(restarts *backup.SnapshotRestarts, visit, _ backup.RowVisitor) (backup.ExportSummary, error) {
 		attemptCount++
 		source := &backup.Source{Cluster: connectBulkCluster(t, cluster), Restarts: restarts}
 		source.BuildClient = drainKeepersIf(t, source, func() bool { return attemptCount == 1 && visitedCount > 0 })

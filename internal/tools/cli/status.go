@@ -29,6 +29,7 @@ node. With --without, it checks the loss of the named nodes instead, whether the
 not. It waits up to --timeout for replicas that lag on healthy nodes.`,
 		Example: `  wqkv status
   wqkv status --events
+  wqkv status --hot-keys
   wqkv status --shards --json
   wqkv status --check > /dev/null && echo "any one node can be restarted"
   wqkv status --check --without n3 > /dev/null && echo "n3 can be wiped"`,
@@ -37,13 +38,14 @@ not. It waits up to --timeout for replicas that lag on healthy nodes.`,
 	flags := addClientFlags(command)
 	showsShards := command.Flags().Bool("shards", false, "also show every shard's vote table")
 	showsEvents := command.Flags().Bool("events", false, "also show the recent elections, vote changes and faults")
+	showsHotKeys := command.Flags().Bool("hot-keys", false, "also show the busiest keys and shards of the last 5 s; keys need the read role")
 	isCheck := command.Flags().Bool("check", false, "exit with code 4 unless a node can be stopped or wiped now")
 	stoppedNames := command.Flags().StringSlice("without", nil, "with --check: the `nodes` to stop or wipe, separated by commas")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if command.Flags().Changed("without") && (!*isCheck || len(*stoppedNames) == 0) {
 			return newUsageError("--without requires --check and at least one node name")
 		}
-		request := &wqkvv1.GetClusterStatusRequest{IncludeShards: *showsShards || *isCheck, IncludeEvents: *showsEvents}
+		request := &wqkvv1.GetClusterStatusRequest{IncludeShards: *showsShards || *isCheck, IncludeEvents: *showsEvents, IncludeHotKeys: *showsHotKeys}
 		getStatus := func() (*wqkvv1.ClusterStatus, error) {
 			status, err := callAdmin(command.Context(), flags, wqkvv1connect.AdminClient.GetClusterStatus, request)
 			slices.SortFunc(status.GetNodes(), clusterstatus.CompareNames)
@@ -65,7 +67,12 @@ not. It waits up to --timeout for replicas that lag on healthy nodes.`,
 		if !*showsShards {
 			status.Shards = nil
 		}
-		return printResult(command, status, func(output io.Writer) { printClusterStatus(output, status) })
+		return printResult(command, status, func(output io.Writer) {
+			printClusterStatus(output, status)
+			if *showsHotKeys {
+				printHotKeys(output, status)
+			}
+		})
 	}
 	return command
 }
@@ -91,11 +98,17 @@ func printClusterStatus(output io.Writer, status *wqkvv1.ClusterStatus) {
 		len(status.GetNodes()), status.GetSettings().GetShardCount(), status.GetSettings().GetReplicaCount(), keyCount, status.GetMapVersion())
 	fmt.Fprintf(output, "ID %016x, protocol version %d\n\n", status.GetClusterId(), status.GetProtocolVersion())
 	printNodeTable(output, status)
-	fmt.Fprintf(output, "\nShards not serving:\t%s\nShards below margin:\t%s\nShards moving:\t%s\n", clusterstatus.FormatShardList(status.GetShardsNotServing()),
-		clusterstatus.FormatShardList(status.GetShardsBelowMargin()), clusterstatus.FormatShardList(status.GetShardsMoving()))
+	fmt.Fprintf(output, "\nShards not serving:\t%s\nShards below margin:\t%s\nShards moving:\t%s\n", clusterstatus.FormatKnownShards(status, status.GetShardsNotServing()),
+		clusterstatus.FormatKnownShards(status, status.GetShardsBelowMargin()), clusterstatus.FormatKnownShards(status, status.GetShardsMoving()))
+	if len(status.GetShardsUnknown()) > 0 {
+		fmt.Fprintf(output, "Shards unknown:\t%s\n", clusterstatus.FormatShardList(status.GetShardsUnknown()))
+	}
+	fmt.Fprintf(output, "Zones:\t%s\n", escapeMessage(clusterstatus.DescribeZoneLoss(status)))
 	if load := status.GetLoad(); load != nil {
-		fmt.Fprintf(output, "Read attempts:\t%.0f/s, %s\nWrite attempts:\t%.0f/s, %s\nFailed attempts:\t%.1f/s\n", load.GetReads().GetPerSecond(), clusterstatus.DescribeLatency(load.GetReads()),
-			load.GetWrites().GetPerSecond(), clusterstatus.DescribeLatency(load.GetWrites()), load.GetFailuresPerSecond())
+		prefix := clusterstatus.GetRatePrefix(status)
+		fmt.Fprintf(output, "Read attempts:\t%s%.0f/s, %s\n", prefix, load.GetReads().GetPerSecond(), clusterstatus.DescribeLatency(load.GetReads()))
+		fmt.Fprintf(output, "Write attempts:\t%s%.0f/s, %s\n", prefix, clusterstatus.SumWriteAttempts(load), clusterstatus.DescribeWrites(load))
+		fmt.Fprintf(output, "Failed attempts:\t%s%.1f/s\n", prefix, load.GetFailuresPerSecond())
 	}
 	if status.GetPayments() != nil {
 		held, inTransit := clusterstatus.DescribePayments(status)
@@ -104,7 +117,11 @@ func printClusterStatus(output io.Writer, status *wqkvv1.ClusterStatus) {
 	if status.GetArchive() != nil {
 		fmt.Fprintf(output, "Archive:\t%s\n", clusterstatus.DescribeArchive(status))
 	}
-	for index, caveat := range slices.Concat(clusterstatus.ListLoadWarnings(status), clusterstatus.ListStorageWarnings(status), clusterstatus.ListCaveats(status)) {
+	notes := slices.Concat(clusterstatus.ListWarnings(status), clusterstatus.ListCaveats(status))
+	if refusal := clusterstatus.DescribeWriteRefusal(status); refusal != "" {
+		notes = slices.Insert(notes, 0, refusal)
+	}
+	for index, caveat := range notes {
 		if index == 0 {
 			fmt.Fprintln(output)
 		}
@@ -114,37 +131,35 @@ func printClusterStatus(output io.Writer, status *wqkvv1.ClusterStatus) {
 		printUnavailableFiles(output, status.GetUnavailableFiles())
 	}
 	if len(status.GetShards()) > 0 {
-		printShardTable(output, status.GetShards())
+		printShardTable(output, status)
 	}
 	if len(status.GetEvents()) > 0 {
-		printEventTable(output, status.GetEvents())
+		printEventTable(output, status)
 	}
 }
 
 func printNodeTable(output io.Writer, status *wqkvv1.ClusterStatus) {
-	lowerBoundPrefix := ""
-	if len(status.GetShardsWithoutReport()) > 0 {
-		lowerBoundPrefix = ">="
-	}
+	prefix := clusterstatus.GetTableCountPrefix(status)
 	fmt.Fprintln(output, "NODE\tADDRESS\tZONE\tCELL\tHEALTH\tRTT\tFLUSH\tLEADERS\tREPLICAS\tVOTES\tARCHIVE\tFULL IN\tVERSION\tNOTES")
 	for _, node := range status.GetNodes() {
 		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
-			escapeText(node.GetName()), escapeText(node.GetAddress()), escapeText(cmp.Or(node.GetZone(), "-")), node.GetCell(), node.GetHealth(),
+			escapeText(node.GetName()), escapeText(node.GetAddress()), escapeText(cmp.Or(node.GetZone(), "-")), node.GetCell(), clusterstatus.FormatHealth(node),
 			formatLatency(node.GetRoundTripMs()), formatLatency(node.GetFlushMs()), clusterstatus.FormatLeaderCount(status, node),
-			fmt.Sprint(lowerBoundPrefix, node.GetReplicaCount()), fmt.Sprint(lowerBoundPrefix, node.GetVotes()),
+			fmt.Sprint(prefix, node.GetReplicaCount()), fmt.Sprint(prefix, node.GetVotes()),
 			clusterstatus.FormatArchiveSize(node), clusterstatus.FormatTimeUntilFull(node),
 			escapeText(clusterstatus.FormatVersion(node)), escapeText(describeNodeWithDuration(node)))
 	}
 }
 
-func printShardTable(output io.Writer, shards []*wqkvv1.ShardStatus) {
+func printShardTable(output io.Writer, status *wqkvv1.ClusterStatus) {
+	tenses := clusterstatus.NewTenses(status)
 	fmt.Fprintln(output, "\nSHARD\tEPOCH\tLEADER\tR\tW\tVOTES\tREASON")
-	for _, shard := range shards {
+	for _, shard := range status.GetShards() {
 		if len(shard.GetMembers()) == 0 {
 			fmt.Fprintf(output, "%d\t?\t?\t?\t?\t?\tno replica answered\n", shard.GetShard())
 			continue
 		}
-		reason := shard.GetReason()
+		reason := tenses.RestateCause(shard.GetReason())
 		if shard.GetChanging() {
 			reason = "not yet committed: " + reason
 		}
@@ -154,9 +169,9 @@ func printShardTable(output io.Writer, shards []*wqkvv1.ShardStatus) {
 }
 
 func printUnavailableFiles(output io.Writer, files []*wqkvv1.UnavailableFile) {
-	fmt.Fprintln(output, "\nFILE WITHOUT A GOOD COPY\tSHARD\tRECORDS\tWRITES UNTIL (UTC)\tSOUGHT BY")
+	fmt.Fprintln(output, "\nFILE WITHOUT A GOOD COPY\tSHARD\tCONTENT\tRECORDS\tWRITES UNTIL (UTC)\tSOUGHT BY")
 	for _, file := range files {
-		fmt.Fprintf(output, "%s\t%d\t%d\t%s\t%s\n", escapeText(file.GetName()), file.GetShard(), file.GetRecordCount(),
+		fmt.Fprintf(output, "%s\t%d\t%s\t%d\t%s\t%s\n", escapeText(file.GetName()), file.GetShard(), clusterstatus.DescribeContent(file), file.GetRecordCount(),
 			clusterstatus.FormatLastWrite(file), escapeText(strings.Join(file.GetReporters(), ",")))
 	}
 }
@@ -170,12 +185,13 @@ func describeNodeWithDuration(node *wqkvv1.NodeSummary) string {
 }
 
 // printEventTable prints the newest event last, like a log.
-func printEventTable(output io.Writer, events []*wqkvv1.Event) {
+func printEventTable(output io.Writer, status *wqkvv1.ClusterStatus) {
+	tenses := clusterstatus.NewTenses(status)
 	fmt.Fprintln(output, "\nFROM (UTC)\tUNTIL\tEVENT\tCAUSE\tWHERE")
-	for _, event := range slices.Backward(events) {
+	for _, event := range slices.Backward(status.GetEvents()) {
 		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n", time.UnixMilli(event.GetFirstUnixMs()).UTC().Format(time.DateTime+".000"),
 			time.UnixMilli(event.GetLastUnixMs()).UTC().Format(time.TimeOnly+".000"), escapeText(event.GetKind()),
-			escapeText(event.GetDetail()), escapeText(clusterstatus.DescribeEventScope(event)))
+			escapeText(tenses.RestateCause(event.GetDetail())), escapeText(clusterstatus.DescribeEventScope(event)))
 	}
 }
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -57,5 +58,15 @@ func TestStatusCheckWaitsOnlyForReplicasOnHealthyNodes(t *testing.T) {
 			defer server.Close()
 			runCommand(t, test.expectedExitCode, "status", "--check", "--endpoints", server.Listener.Addr().String(), "--timeout", test.timeout)
 		})
+	}
+}
+
+func TestUnavailableFilesShowTheirContent(t *testing.T) {
+	var output strings.Builder
+	printUnavailableFiles(&output, []*wqkvv1.UnavailableFile{{Name: "aa", Shard: 1}, {Name: "bb", Shard: 2, IsHistory: true}})
+	for _, expected := range []string{"SHARD\tCONTENT\t", "aa\t1\toutcomes\t", "bb\t2\thistory\t"} {
+		if !strings.Contains(output.String(), expected) {
+			t.Errorf("the table lacks %q:\n%s", expected, output.String())
+		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"unicode"
 
-	"bunting.example/wqkv/internal/tools/bulk"
+	"bunting.example/wqkv/internal/core/command"
 )
 
 const maxDecimalPlaces = 18
@@ -54,7 +54,7 @@ var (
 
 // isCanonicalInteger reports whether text is an int64 in the one form that Add accepts.
 func isCanonicalInteger(text string) bool {
-	_, isBalance := bulk.ParseBalance(text)
+	_, isBalance := command.ParseBalance([]byte(text))
 	return isBalance
 }
 

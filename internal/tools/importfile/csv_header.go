@@ -75,7 +75,7 @@ func findLayout(start []byte, options ReadOptions) (csvLayout, error) {
 			if lineNumber == 1 {
 				layout.header = string(bytes.TrimRight(line, "\r\n"))
 			}
-			if err := layout.setOtherColumns(names, normalizeName(options.Sign.Column)); err != nil {
+			if err := layout.setOtherColumns(names, newOtherColumns(options)); err != nil {
 				return csvLayout{}, &LineError{lineNumber, err}
 			}
 			layout.checkTitle(start[:offset-len(line)], options.Amounts)
@@ -146,8 +146,9 @@ func (l *csvLayout) checkTitle(title []byte, amounts AmountOptions) {
 	}
 }
 
-// setOtherColumns sets l.otherColumns, and notes those that are unused. signName is empty without a sign column.
-func (l *csvLayout) setOtherColumns(names []string, signName string) error {
+// setOtherColumns sets l.otherColumns, and notes those that are unused.
+func (l *csvLayout) setOtherColumns(names []string, readers *otherColumns) error {
+	signName, accounts := readers.signName, readers.accounts
 	var unusedNames []string
 	signCount := 0
 	for index, name := range names {
@@ -158,13 +159,11 @@ func (l *csvLayout) setOtherColumns(names []string, signName string) error {
 		}
 		if l.otherColumns = append(l.otherColumns, csvColumn{index, name}); name == signName {
 			signCount++
-		} else if name != heldColumnName {
-			unusedNames = append(unusedNames, quoteCell(name))
+		} else if name != heldColumnName && !accounts.isUsed(name, slices.Contains(names, accounts.assetName)) {
+			unusedNames = append(unusedNames, name)
 		}
 	}
-	if len(unusedNames) > 0 {
-		l.remarks.notes = append(l.remarks.notes, "ignored the columns "+strings.Join(unusedNames, ", "))
-	}
+	l.remarks.noteUnusedColumns(unusedNames)
 	if signName != "" && signCount != 1 {
 		return fmt.Errorf("--sign-column %q matches %d columns besides the key and the value, expected 1", signName, signCount)
 	}

@@ -12,6 +12,8 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/text/transform"
+
+	"bunting.example/wqkv/internal/core/command"
 )
 
 const readBufferBytes = 64 << 10
@@ -92,9 +94,10 @@ func readCSV(source io.Reader, options ReadOptions, visit func(Record) error) (*
 			return nil, err
 		}
 		key, value, err := layout.parseRow(cells, &options)
+		var account *command.Account
 		if err == nil {
 			otherCells = layout.appendOtherCells(otherCells[:0], cells)
-			value, err = others.readRow(value, otherCells, line)
+			value, account, err = others.readRow(value, otherCells, line)
 		}
 		if err != nil {
 			return nil, &LineError{line, err}
@@ -105,7 +108,7 @@ func readCSV(source io.Reader, options ReadOptions, visit func(Record) error) (*
 		}
 		lastLine = line
 		endsWithText = len(cells)-1 == layout.keyIndex || len(cells)-1 == layout.valueIndex && !isBalance
-		if err := visit(Record{Key: []byte(key), Value: []byte(value), Line: line, isEscaped: isEscaped}); err != nil {
+		if err := visit(Record{Key: []byte(key), Value: []byte(value), Line: line, Account: account, isEscaped: isEscaped}); err != nil {
 			return nil, err
 		}
 	}

@@ -15,6 +15,9 @@ const (
 	// emptyExportHeader is a whole export without rows. It is no prefix of markedExportHeader.
 	emptyExportHeader  = `key,value,"` + escapedColumnName + `","` + heldColumnName + `"`
 	markedExportHeader = `key,value,` + escapedColumnName + `,"` + heldColumnName + `"`
+	// accountExportHeader is markedExportHeader in an export that has accounts.
+	accountExportHeader = `key,value,` + escapedColumnName + `,` + assetColumnName + `,` + minBalanceColumnName + `,` + maxBalanceColumnName + `,` +
+		debitsBlockedColumnName + `,` + creditsBlockedColumnName + `,` + closedColumnName + `,"` + heldColumnName + `"`
 	// version4ExportHeader is markedExportHeader in the exports of commit ef65440.
 	version4ExportHeader = `key,value,"` + escapedColumnName + `"`
 
@@ -43,7 +46,7 @@ func (m *exportMarks) isComplete() bool {
 	return m.startCount == 1 && m.endCount == 1 && !m.hasForeignRow
 }
 
-// observeJSONRow takes a row with fieldCount fields. A row of commit ef65440 has two.
+// observeJSONRow takes a row with fieldCount fields besides those of an account. A row of commit ef65440 has two.
 func (m *exportMarks) observeJSONRow(row []byte, fieldCount int, hasText bool) {
 	separator := jsonAmountSeparator
 	if hasText {
@@ -79,7 +82,7 @@ func (m *exportMarks) observeCSVFile(header string, hasRows bool, ending lineEnd
 	case emptyExportHeader:
 		m.startCount, m.endCount = 1, 1
 		m.hasForeignRow = hasRows
-	case markedExportHeader, version4ExportHeader:
+	case markedExportHeader, accountExportHeader, version4ExportHeader:
 		m.startCount = 1
 		m.endCount = ending.finalQuoteCount - 1
 		if ending.endsWithQuote && !ending.endsLine {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/tools/bulk"
 )
 
 func compareKeyHashes(a, b [2]string) int {
@@ -17,9 +18,9 @@ func compareKeyHashes(a, b [2]string) int {
 
 func encodeFile(t *testing.T, format Format, rows [][2]string) string {
 	var file strings.Builder
-	err := EncodeRows(&file, format, func(encode func(key, value []byte, held string) error) (err error) {
+	err := EncodeRows(&file, format, false, func(encode func(bulk.ExportRow) error) (err error) {
 		for _, row := range rows {
-			err = errors.Join(err, encode([]byte(row[0]), []byte(row[1]), "0"))
+			err = errors.Join(err, encode(bulk.ExportRow{Key: []byte(row[0]), Value: []byte(row[1]), Held: "0"}))
 		}
 		return err
 	})

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"bunting.example/wqkv/internal/tools/bulk"
 )
 
 func TestExportRoundTripsAnyKeyAndValue(t *testing.T) {
@@ -28,9 +30,9 @@ func TestExportRoundTripsAnyKeyAndValue(t *testing.T) {
 	}
 	for _, format := range []Format{FormatCSV, FormatJSONLines} {
 		var file bytes.Buffer
-		err := EncodeRows(&file, format, func(encode func(key, value []byte, held string) error) (err error) {
+		err := EncodeRows(&file, format, false, func(encode func(bulk.ExportRow) error) (err error) {
 			for index := 0; index < len(expected) && err == nil; index++ {
-				err = encode([]byte(expected[index][0]), []byte(expected[index][1]), "0")
+				err = encode(bulk.ExportRow{Key: []byte(expected[index][0]), Value: []byte(expected[index][1]), Held: "0"})
 			}
 			return err
 		})

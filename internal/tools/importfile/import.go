@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/tools/bulk"
@@ -35,6 +36,9 @@ type FileSummary struct {
 	RowCount int64 `json:"rows"`
 	// Sum is the total of the integer values, in stored units.
 	Sum string `json:"sum"`
+	// AccountCount rows are accounts. SumsByAsset has their part of Sum.
+	AccountCount int64             `json:"accounts,omitempty"`
+	SumsByAsset  map[string]string `json:"assets,omitempty"`
 	// TextCount values are not integers, so Add refuses their keys.
 	TextCount int64 `json:"text_values"`
 	// IsCompleteExport means that the file has both marks of an export, and only its rows between them, in hash order.
@@ -50,25 +54,33 @@ type rowTally struct {
 	rowCount, textCount int64
 	lastLine            int
 	sum                 bulk.Sum
+	accountCount        int64
+	sumsByAsset         bulk.Sums
+	assetsByFoldedName  map[string]string
 	digest              bulk.RowDigest
 	keyHashes           hashSet
 	lastKeyHash         uint64
 	isUnordered         bool
 	summaryRows         summaryRowFinder
 	// These are the first of their kind, or nil.
-	textError, keyDoubt *LineError
+	textError, keyDoubt, assetDoubt *LineError
 }
 
 func (t *rowTally) observeRecord(record Record) error {
 	t.rowCount++
 	t.lastLine = record.Line
-	t.digest.AddRow(record.Key, record.Value)
+	t.digest.AddRow(record.Key, record.buildBulkRecord().Value)
 	keyHash := command.HashKey(record.Key)
 	t.keyHashes.AddHash(keyHash)
 	t.isUnordered = t.isUnordered || keyHash < t.lastKeyHash
 	t.lastKeyHash = keyHash
 	if t.keyDoubt == nil {
 		t.keyDoubt = t.options.findKeyDoubt(record)
+	}
+	if record.Account != nil {
+		t.accountCount++
+		t.observeAsset(record)
+		t.sumsByAsset.AddAmount(record.Account.Asset, record.Account.Balance)
 	}
 	amount, isBalance := t.sum.AddValue(record.Value)
 	if isBalance {
@@ -82,10 +94,26 @@ func (t *rowTally) observeRecord(record Record) error {
 	return nil
 }
 
+// observeAsset notes an asset that is another spelling of an earlier one. The accounts of the two could never pay each other.
+func (t *rowTally) observeAsset(record Record) {
+	asset := record.Account.Asset
+	if t.sumsByAsset[asset] != nil || t.assetDoubt != nil {
+		return
+	}
+	folded := strings.ToLower(strings.TrimRight(asset, "._-"))
+	if earlier, ok := t.assetsByFoldedName[folded]; ok {
+		t.assetDoubt = &LineError{record.Line, fmt.Errorf("asset %s would be another one than %s; correct it, or import each separately", quoteCell(asset), quoteCell(earlier))}
+	}
+	t.assetsByFoldedName[folded] = asset
+}
+
 func (t *rowTally) listRowDoubts() []doubt {
 	doubts := t.summaryRows.listDoubts()
 	if t.keyDoubt != nil {
 		doubts = append(doubts, doubt{t.keyDoubt, false})
+	}
+	if t.assetDoubt != nil {
+		doubts = append(doubts, doubt{t.assetDoubt, false})
 	}
 	return doubts
 }
@@ -101,7 +129,7 @@ func (s *Source) ValidateRows(ctx context.Context) (FileSummary, error) {
 }
 
 func (s *Source) summarizeRows(ctx context.Context) (FileSummary, error) {
-	tally := &rowTally{options: &s.Options, summaryRows: summaryRowFinder{acceptedKeys: s.Options.AcceptedKeys}}
+	tally := &rowTally{options: &s.Options, sumsByAsset: bulk.Sums{}, assetsByFoldedName: map[string]string{}, summaryRows: summaryRowFinder{acceptedKeys: s.Options.AcceptedKeys}}
 	remarks, err := s.visitRecords(ctx, "validating", tally.observeRecord)
 	if err != nil {
 		return FileSummary{}, err
@@ -109,6 +137,13 @@ func (s *Source) summarizeRows(ctx context.Context) (FileSummary, error) {
 	summary := FileSummary{
 		RowCount: tally.rowCount, Sum: tally.sum.String(), TextCount: tally.textCount, Digest: tally.digest,
 		IsCompleteExport: remarks.marks.isComplete() && !tally.isUnordered, Notes: remarks.notes,
+	}
+	if tally.accountCount > 0 {
+		summary.AccountCount = tally.accountCount
+		summary.SumsByAsset = map[string]string{}
+		for asset, sum := range tally.sumsByAsset {
+			summary.SumsByAsset[asset] = sum.String()
+		}
 	}
 	if err := s.checkDoubts(summary, tally, remarks); err != nil {
 		return summary, err
@@ -170,11 +205,22 @@ func (s *Source) findDuplicateKey(ctx context.Context, repeated *hashSet, repeat
 	return err
 }
 
+// CheckRows returns the first error of check, with its line. ValidateRows must have succeeded.
+func (s *Source) CheckRows(ctx context.Context, phase string, check func(Record) error) error {
+	_, err := s.visitRecords(ctx, phase, func(record Record) error {
+		if err := check(record); err != nil {
+			return &LineError{record.Line, err}
+		}
+		return nil
+	})
+	return err
+}
+
 // ImportRows writes the rows to cluster. ValidateRows must have succeeded.
 func (s *Source) ImportRows(ctx context.Context, cluster bulk.Cluster, options bulk.WriteOptions) (bulk.WriteSummary, error) {
 	return cluster.WriteRecords(ctx, options, func(write func(bulk.Record) error) error {
 		_, err := s.visitRecords(ctx, "importing", func(record Record) error {
-			return write(bulk.Record{Key: record.Key, Value: record.Value, Line: record.Line})
+			return write(record.buildBulkRecord())
 		})
 		return err
 	})

@@ -13,6 +13,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"bunting.example/wqkv/internal/core/command"
 )
 
 const base64FieldName = "value_base64"
@@ -49,9 +51,10 @@ func readJSONLines(source io.Reader, options ReadOptions, visit func(Record) err
 			continue
 		}
 		key, value, err := parser.parseRow(scanner.Bytes())
-		remarks.marks.observeJSONRow(scanner.Bytes(), len(parser.names), err == nil && !isCanonicalInteger(value))
+		remarks.marks.observeJSONRow(scanner.Bytes(), countPlainFields(parser.names), err == nil && !isCanonicalInteger(value))
+		var account *command.Account
 		if err == nil {
-			value, err = others.readRow(value, parser.otherCells, line)
+			value, account, err = others.readRow(value, parser.otherCells, line)
 		}
 		if errors.Is(err, errSkippedRow) {
 			remarks.skippedCount++
@@ -64,16 +67,30 @@ func readJSONLines(source io.Reader, options ReadOptions, visit func(Record) err
 				remarks.rowDoubts = []doubt{{&LineError{line, err}, false}}
 			}
 		}
-		if err := visit(Record{Key: []byte(key), Value: []byte(value), Line: line, hasLiteralJSONKey: bytes.Contains(scanner.Bytes(), []byte(key))}); err != nil {
+		if err := visit(Record{Key: []byte(key), Value: []byte(value), Line: line, Account: account, hasLiteralJSONKey: bytes.Contains(scanner.Bytes(), []byte(key))}); err != nil {
 			return nil, err
 		}
 	}
 	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
 		return nil, &LineError{line, fmt.Errorf("the line exceeds %d bytes", maxRowBytes)}
 	}
+	remarks.noteUnusedColumns(others.listUnusedNames())
 	// No default name of the value field states a scale.
 	remarks.doubts = append(options.Amounts.listNameDoubts(normalizeName(options.ValueColumn), 1), others.listDoubts()...)
 	return remarks, scanner.Err()
+}
+
+// countPlainFields returns the number of names that are not those of an account in an export.
+func countPlainFields(names []string) (fieldCount int) {
+	if !slices.Contains(names, assetColumnName) {
+		return len(names)
+	}
+	for _, name := range names {
+		if name != assetColumnName && !slices.Contains(ruleColumnNames, name) {
+			fieldCount++
+		}
+	}
+	return fieldCount
 }
 
 // checkText returns an error if the key or the value of row is probably not the intended one. A \u escape is taken as intended.

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/tools/bulk"
 )
 
 func compileTestPattern(t *testing.T, expression string) *regexp.Regexp {
@@ -176,9 +177,9 @@ func TestOnlyAnExportInJSONLinesSkipsTheCheckForTotals(t *testing.T) {
 	keys := []string{"a/1", "a/2", "a/3", "Total"}
 	slices.SortFunc(keys, func(a, b string) int { return cmp.Compare(command.HashKey([]byte(a)), command.HashKey([]byte(b))) })
 	var export strings.Builder
-	err := EncodeRows(&export, FormatJSONLines, func(encode func(key, value []byte, held string) error) (err error) {
+	err := EncodeRows(&export, FormatJSONLines, false, func(encode func(bulk.ExportRow) error) (err error) {
 		for _, key := range keys {
-			err = errors.Join(err, encode([]byte(key), []byte("5"), "0"))
+			err = errors.Join(err, encode(bulk.ExportRow{Key: []byte(key), Value: []byte("5"), Held: "0"}))
 		}
 		return err
 	})

@@ -10,6 +10,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"bunting.example/wqkv/internal/core/command"
 )
 
 const (
@@ -47,11 +49,12 @@ type columnProfile struct {
 	complementLine  int
 }
 
-// otherColumns applies the sign column, and observes the unused ones.
+// otherColumns applies the sign column, reads those of accounts, and observes the unused ones.
 type otherColumns struct {
 	options      ReadOptions
 	signName     string
 	ignoredNames []string
+	accounts     *accountColumns
 
 	profiles                     map[string]*columnProfile
 	positiveCount, negativeCount int64
@@ -62,16 +65,17 @@ func newOtherColumns(options ReadOptions) *otherColumns {
 	for _, name := range options.IgnoredColumns {
 		columns.ignoredNames = append(columns.ignoredNames, normalizeName(name))
 	}
+	columns.accounts = newAccountColumns(options, columns.ignoredNames)
 	return columns
 }
 
 // namedCell is a cell, or a JSON field, under its normalized name.
 type namedCell struct{ name, text string }
 
-// readRow returns the value of the row on line, whose cells besides the key and the value are given.
-func (c *otherColumns) readRow(value string, cells []namedCell, line int) (string, error) {
+// readRow returns the value and the account of the row on line, whose cells besides the key and the value are given. It modifies cells.
+func (c *otherColumns) readRow(value string, cells []namedCell, line int) (string, *command.Account, error) {
 	if err := c.checkHeldAmount(cells); err != nil {
-		return "", err
+		return "", nil, err
 	}
 	if c.signName != "" {
 		signCell := ""
@@ -80,11 +84,12 @@ func (c *otherColumns) readRow(value string, cells []namedCell, line int) (strin
 		}
 		var err error
 		if value, err = c.options.Sign.applySign(value, signCell); err != nil {
-			return "", err
+			return "", nil, err
 		}
 	}
-	if !isCanonicalInteger(value) {
-		return value, nil
+	account, cells, err := c.accounts.readAccount(value, cells)
+	if err != nil || !isCanonicalInteger(value) {
+		return value, nil, err
 	} else if value[0] == '-' {
 		c.negativeCount++
 	} else if value != "0" {
@@ -95,7 +100,7 @@ func (c *otherColumns) readRow(value string, cells []namedCell, line int) (strin
 			c.observeCell(cell.name, text, value, line)
 		}
 	}
-	return value, nil
+	return value, account, nil
 }
 
 // checkHeldAmount refuses a row whose value lacks a part of the key's money. An import cannot recreate a hold or a transfer.
@@ -179,15 +184,34 @@ func (c *otherColumns) listCaptionDoubts(layout *csvLayout) (doubts []doubt) {
 	return doubts
 }
 
+// listUnusedNames returns the columns that had an unused cell beside an integer. It is valid after the last row.
+func (c *otherColumns) listUnusedNames() []string { return slices.Sorted(maps.Keys(c.profiles)) }
+
+// noteUnusedColumns lets the user notice a misspelled name.
+func (r *fileRemarks) noteUnusedColumns(names []string) {
+	var quotedNames []string
+	for _, name := range names {
+		quotedNames = append(quotedNames, quoteCell(name))
+	}
+	if len(quotedNames) > 0 {
+		r.notes = append(r.notes, "ignored the columns "+strings.Join(quotedNames, ", "))
+	}
+}
+
 // listDoubts is valid after the last row.
 func (c *otherColumns) listDoubts() (doubts []doubt) {
-	for _, name := range slices.Sorted(maps.Keys(c.profiles)) {
+	for _, name := range c.listUnusedNames() {
 		profile := c.profiles[name]
+		if c.accounts.isDroppedRule(name) {
+			doubts = append(doubts, doubt{&LineError{profile.firstLine, c.accounts.buildMissingAssetError()}, false})
+			continue
+		}
 		categories := slices.Sorted(maps.Keys(profile.categories))
 		addDoubt := func(line int, changesSum bool, format string, arguments ...any) {
 			cause := fmt.Errorf("the unused column %s %s; if it does not affect the amounts, pass --ignore-column %[1]s", quoteCell(name), fmt.Sprintf(format, arguments...))
 			doubts = append(doubts, doubt{&LineError{line, cause}, changesSum})
 		}
+		asset := c.options.Accounts.Asset
 		examples := categories[:min(len(categories), maxExampleCount)]
 		currencies, scale, isNamed := profile.profileCurrencies(), profile.findScale(c.options.Amounts), profile.looksLikeSign()
 		hasAmounts := profile.complementCount > 0 || strings.ContainsAny(strings.Join(categories, ""), nonzeroDigits)
@@ -201,6 +225,9 @@ func (c *otherColumns) listDoubts() (doubts []doubt) {
 		case len(currencies.conflictingCells) > 0 && c.options.Amounts.DecimalPlaces > 0:
 			addDoubt(profile.firstLine, false, "has currencies with unknown or different minor units (%q), but --decimal-places applies to all rows; import each currency separately",
 				currencies.conflictingCells[:min(len(currencies.conflictingCells), maxExampleCount)])
+		case asset != "" && (currencies.hasOnlyCurrencies || name == "asset" || currencyNamePattern.MatchString(name)) &&
+			!slices.Equal(categories, []string{strings.ToLower(asset)}):
+			addDoubt(profile.firstLine, false, "has the values %q, but --asset gives every row the asset %s; pass --asset-column %s instead", examples, asset, quoteCell(name))
 		case currencies.hasOnlyCurrencies:
 		case c.signName == "" && c.couldGiveSign(profile, isNamed):
 			// A source's control total may be that of the unsigned amounts, so it does not overrule a named sign.

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/tools/bulk"
 )
 
 // maxRowBytes exceeds the longest escaped key and value. It bounds the memory that an unclosed quote can take.
@@ -58,6 +59,7 @@ type ReadOptions struct {
 	AllowsText bool
 	Amounts    AmountOptions
 	Sign       SignOptions
+	Accounts   AccountOptions
 	// IgnoredColumns are known not to affect the amounts.
 	IgnoredColumns []string
 	// Rows that match SkippedKeys are not read. Those that match AcceptedKeys are known to be accounts. Either may be nil.
@@ -75,10 +77,10 @@ func (o ReadOptions) Validate() error {
 	if o.AllowsText && (o.Amounts.isRequired() || o.Sign.Column != "") {
 		return errors.New("--allow-text excludes --integers, --decimal-separator and --sign-column")
 	}
-	if o.NoHeader && (o.Format != FormatCSV || o.KeyColumn != "" || o.ValueColumn != "" || o.Sign.Column != "") {
-		return errors.New("--no-header applies only to CSV, and excludes --key-column, --value-column and --sign-column")
+	if o.NoHeader && (o.Format != FormatCSV || o.KeyColumn != "" || o.ValueColumn != "" || o.Sign.Column != "" || o.Accounts.AssetColumn != "") {
+		return errors.New("--no-header applies only to CSV, and excludes --key-column, --value-column, --sign-column and --asset-column")
 	}
-	return errors.Join(o.Amounts.validate(), o.Sign.validate())
+	return errors.Join(o.Amounts.validate(), o.Sign.validate(), o.Accounts.validate())
 }
 
 func (o ReadOptions) buildDecoder() (transform.Transformer, error) {
@@ -96,10 +98,20 @@ func (o ReadOptions) buildDecoder() (transform.Transformer, error) {
 type Record struct {
 	Key, Value []byte
 	Line       int
+	// Account is nil for a plain key. Its balance is Value.
+	Account *command.Account
 	// isEscaped means that export marked the row, so it is meant as it stands.
 	isEscaped bool
 	// hasLiteralJSONKey means that the key is in a JSON row without escapes, which would show that its characters are intended.
 	hasLiteralJSONKey bool
+}
+
+// buildBulkRecord returns what an import sends for r.
+func (r Record) buildBulkRecord() bulk.Record {
+	if r.Account != nil {
+		return bulk.Record{Key: r.Key, Value: r.Account.AppendTo(nil), Line: r.Line, IsAccount: true}
+	}
+	return bulk.Record{Key: r.Key, Value: r.Value, Line: r.Line}
 }
 
 // LineError is a problem in one row of a file.

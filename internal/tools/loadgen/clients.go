@@ -30,7 +30,7 @@ type loopStoreOpener interface {
 	openLoopStore(ctx context.Context) (loopStore, error)
 }
 
-// countLoopStores returns 0 if one client with default settings carries the load.
+// countLoopStores returns 0 if the caller's clients carry the load.
 func countLoopStores(config *Config) int {
 	peakRate := config.Rate * max(config.Surge.Factor, 1) / float64(config.GeneratorCount)
 	clientCount := int(math.Ceil(peakRate / ratePerClient))
@@ -38,7 +38,7 @@ func countLoopStores(config *Config) int {
 		clientCount = config.Concurrency / concurrencyPerClient
 	}
 	clientCount = min(clientCount, runtime.GOMAXPROCS(0)/coresPerClient)
-	if clientCount < 2 {
+	if clientCount < 2 || len(config.ExtraStores) > 0 {
 		return 0
 	}
 	return clientCount

@@ -3,8 +3,11 @@ package loadgen
 import (
 	"context"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"bunting.example/wqkv/internal/core/command"
 )
 
 // loopingStore opens clients of one memoryStore, and counts the tasks of each.
@@ -41,5 +44,28 @@ func TestHighRateIsDividedAmongLoops(t *testing.T) {
 		if opened.taskCount == 0 {
 			t.Errorf("client %d ran no task", index)
 		}
+	}
+}
+
+// countingStore counts the requests of one client of a memoryStore.
+type countingStore struct {
+	*memoryStore
+	requestCount atomic.Int64
+}
+
+func (s *countingStore) Submit(request *command.Command, deadline time.Time, done func(*command.Result)) {
+	s.requestCount.Add(1)
+	s.memoryStore.Submit(request, deadline, done)
+}
+
+func TestExtraClientsShareTheLoad(t *testing.T) {
+	config, store := newTestConfig(), newMemoryStore(t)
+	first, second := &countingStore{memoryStore: store}, &countingStore{memoryStore: store}
+	config.ExtraStores = []Store{first, second}
+	config.Rate, config.WarmUp, config.Duration = 30_000, 0, 100*time.Millisecond
+	requireVerified(t, runBenchmark(t, config, store))
+	// A third of 3,000 operations has a standard deviation of 26.
+	if count := min(first.requestCount.Load(), second.requestCount.Load()); count < 750 {
+		t.Errorf("a client sent %d requests, expected about 1,000 or more", count)
 	}
 }

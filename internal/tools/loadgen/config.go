@@ -23,14 +23,15 @@ const (
 	Payments Workload = "payments"
 )
 
-// PaymentPattern selects the two keys of a transfer.
+// PaymentPattern selects the keys of a transfer.
 type PaymentPattern string
 
-// The merchant and the payroll account are the hot key.
+// The merchant and the payroll account are the hot key. Checkout pays its first leg to the merchant, and its second to a fee account.
 const (
 	AmongAccounts PaymentPattern = "accounts"
 	ToMerchant    PaymentPattern = "merchant"
 	FromPayroll   PaymentPattern = "payroll"
+	Checkout      PaymentPattern = "checkout"
 )
 
 // HotOperation names the way in which the hot key is used.
@@ -63,8 +64,10 @@ type Plan struct {
 	HotKey         string
 	HotOperation   HotOperation
 	PaymentPattern PaymentPattern
-	WarmUp         time.Duration
-	Duration       time.Duration
+	// Asset, unless it is empty, makes the keys of Payments accounts.
+	Asset    string
+	WarmUp   time.Duration
+	Duration time.Duration
 	// HistoryKeyCount is the number of accounts whose operations are checked for linearizability.
 	HistoryKeyCount int
 	GeneratorCount  int
@@ -85,6 +88,8 @@ type Config struct {
 	WritePercent int
 	// AddPercent of the writes are an Add and the rest a compare-and-set. HoldPercent of the transfers are holds.
 	AddPercent, HoldPercent int
+	// LegCount is the number of payees of a payment, which has one payer.
+	LegCount int
 	// UsesIdempotencyKeys identifies the measured writes by idempotency keys instead of request IDs.
 	UsesIdempotencyKeys bool
 	// OutcomeLog, if set, receives those writes.
@@ -114,6 +119,8 @@ type Config struct {
 
 	// BulkStore loads and verifies the keys; nil: the Store under test.
 	BulkStore Store
+	// ExtraStores are independent clients that share the operations on the accounts with the Store under test.
+	ExtraStores []Store
 	// HotStores are the independent clients of the hot key; empty: the Store under test.
 	HotStores []Store
 	// Progress receives progress bars and a line per second; nil: none.
@@ -152,7 +159,7 @@ func DefaultConfig() Config {
 			HotKey: "bench/merchant", HotOperation: HotAdd, PaymentPattern: AmongAccounts,
 			Duration: 10 * time.Second, HistoryKeyCount: 16, GeneratorCount: 1,
 		},
-		Rate: 5000, HotRate: 5000, Concurrency: 1024, WritePercent: 20, AddPercent: 50, BatchSize: 100,
+		Rate: 5000, HotRate: 5000, Concurrency: 1024, WritePercent: 20, AddPercent: 50, LegCount: 1, BatchSize: 100,
 		Timeout: 10 * time.Second, HistoryLimit: 4_000_000,
 	}
 }
@@ -171,8 +178,14 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--write-percent %d must be between 0 and 100", c.WritePercent)
 	case min(c.AddPercent, c.HoldPercent) < 0 || max(c.AddPercent, c.HoldPercent) > 100:
 		return fmt.Errorf("--add-percent %d and --hold-percent %d must be between 0 and 100", c.AddPercent, c.HoldPercent)
-	case c.Workload != Payments && (c.HoldPercent != 0 || c.PaymentPattern != AmongAccounts):
-		return errors.New("--payment-pattern and --hold-percent require --workload payments")
+	case c.Workload != Payments && (c.HoldPercent != 0 || c.PaymentPattern != AmongAccounts || c.LegCount != 1 || c.Asset != ""):
+		return errors.New("--payment-pattern, --hold-percent, --legs and --asset require --workload payments")
+	case c.LegCount < 1 || c.LegCount > command.MaxLegs:
+		return fmt.Errorf("--legs %d must be between 1 and %d", c.LegCount, command.MaxLegs)
+	case c.PaymentPattern == Checkout && c.LegCount < 2:
+		return errors.New("--payment-pattern checkout requires --legs 2 or more")
+	case c.Asset != "" && command.ValidateAsset(c.Asset) != nil:
+		return fmt.Errorf("--asset: %w", command.ValidateAsset(c.Asset))
 	case c.UsesIdempotencyKeys && c.Workload == Merchant && c.HotOperation == HotUpdate:
 		return errors.New("--idempotency-keys excludes --hot-operation update, whose merged writes have request IDs")
 	case c.BatchSize < 1 || c.BatchSize > maxBatchSize:
@@ -195,8 +208,8 @@ func (p *Plan) validatePlan() error {
 	switch {
 	case !slices.Contains([]Workload{Wallet, Merchant, Payments, BatchGet, Scan}, p.Workload):
 		return fmt.Errorf("--workload %q must be wallet, merchant, payments, batch-get or scan", p.Workload)
-	case p.Workload == Payments && !slices.Contains([]PaymentPattern{AmongAccounts, ToMerchant, FromPayroll}, p.PaymentPattern):
-		return fmt.Errorf("--payment-pattern %q must be accounts, merchant or payroll", p.PaymentPattern)
+	case p.Workload == Payments && !slices.Contains([]PaymentPattern{AmongAccounts, ToMerchant, FromPayroll, Checkout}, p.PaymentPattern):
+		return fmt.Errorf("--payment-pattern %q must be accounts, merchant, payroll or checkout", p.PaymentPattern)
 	case p.Workload == Payments && (p.ValueSize != 0 || p.KeyCount < 2):
 		return fmt.Errorf("--workload payments requires a --value-size of 0 and at least 2 --keys, not %d and %d", p.ValueSize, p.KeyCount)
 	case !slices.Contains([]HotOperation{HotAdd, HotUpdate, HotCompareAndSet, HotGet}, p.HotOperation):

@@ -31,7 +31,7 @@ type generator struct {
 
 	readRanks, writeRanks *zipfSampler
 	permutation           rankPermutation
-	// pools has one element for each of loopStores, or one for store.
+	// pools has one element for each of loopStores, or for store and each of Config.ExtraStores.
 	pools []operationPool
 
 	conflictCount, resentCount, unresolvedCount atomic.Int64
@@ -52,8 +52,11 @@ func newGenerator(ctx context.Context, config *Config, store Store, loopStores [
 	g.recorder.failureCounts = map[string]int64{}
 	g.recorder.start = start + config.WarmUp
 	g.recorder.end = g.recorder.start + config.Duration
-	g.pools = make([]operationPool, max(len(loopStores), 1))
+	g.pools = make([]operationPool, max(len(loopStores), 1+len(config.ExtraStores)))
 	g.pools[0].store = store
+	for index, extra := range config.ExtraStores {
+		g.pools[1+index].store = extra
+	}
 	for index, opened := range loopStores {
 		g.pools[index].store = opened
 	}

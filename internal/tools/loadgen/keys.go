@@ -23,15 +23,18 @@ const (
 
 var padding = bytes.Repeat([]byte{' '}, command.MaxValueBytes)
 
-// Key indexes below KeyCount are accounts; KeyCount itself is the hot key.
-func (p *Plan) isHot(index int) bool { return index == p.KeyCount }
+// Key indexes below KeyCount are accounts; KeyCount itself is the hot key, and the next is the fee account of Checkout.
+func (p *Plan) isHot(index int) bool { return index >= p.KeyCount }
 
 func (p *Plan) hasHotKey() bool {
 	return p.Workload == Merchant || p.Workload == Payments && p.PaymentPattern != AmongAccounts
 }
 
-// countIndexes returns the number of keys, the hot key included.
+// countIndexes returns the number of keys, the hot keys included.
 func (p *Plan) countIndexes() int {
+	if p.PaymentPattern == Checkout {
+		return p.KeyCount + 2
+	}
 	if p.hasHotKey() {
 		return p.KeyCount + 1
 	}
@@ -50,6 +53,9 @@ func (p *Plan) findPartition(index int) (generatorIndex int) {
 }
 
 func (p *Plan) appendKey(dst []byte, index int) []byte {
+	if index > p.KeyCount {
+		return append(append(dst, p.HotKey...), "/fees"...)
+	}
 	if p.isHot(index) {
 		return append(dst, p.HotKey...)
 	}

@@ -53,6 +53,12 @@ func (l *loader) handleResult(slot *pipelineSlot, result *command.Result) (hasNe
 	switch {
 	case index == l.hotAccountIndex:
 		return false, nil
+	case request.Kind == command.CreateAccount && (result.Status == command.StatusOK || result.Reason == command.ReasonIsAccount):
+		return false, nil
+	case result.Status == command.StatusRejected && result.Reason != command.ReasonVersionMismatch && request.Kind == command.CreateAccount:
+		return false, fmt.Errorf("key %q cannot become an account: %v", request.Key, result.Reason)
+	case result.Reason == command.ReasonIsAccount && request.Condition.ExpectedVersion != 0:
+		return false, fmt.Errorf("key %q is an account that bench did not create: choose another --key-prefix", request.Key)
 	case result.Status == command.StatusRejected:
 		request.Kind = command.Get
 		return true, nil
@@ -84,7 +90,13 @@ func (l *loader) handleResult(slot *pipelineSlot, result *command.Result) (hasNe
 	}
 	l.ledger.keys[index].offset.Store(balance - initialBalance)
 	l.ledger.recordAnswer(slot.call, result.Version, balance, 0)
-	return false, nil
+	// An account is never deleted, so a hot key with another program's balance stays as it is.
+	if l.config.Asset == "" || l.config.SkipLoad || balance < minBalance || balance > maxBalance {
+		return false, nil
+	}
+	*request = command.CreateAccountArguments{Asset: l.config.Asset, ExpectedVersion: result.Version}.BuildCommand(request.Key)
+	request.RequestID = command.NewRequestID()
+	return true, nil
 }
 
 func (l *loader) getValueSize(index int) int {

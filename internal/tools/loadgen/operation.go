@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"bunting.example/wqkv/internal/base/prefetch"
 	"bunting.example/wqkv/internal/core/command"
 )
 
@@ -34,6 +35,8 @@ type operation struct {
 	longestStep time.Duration
 	call        invocation
 	request     command.Command
+	// keyBuffer keeps a short key beside the request.
+	keyBuffer [32]byte
 	// delta is 0 for a read; balance is the value of the Put in flight.
 	delta, balance        int64
 	isUnknown, isRecorded bool
@@ -48,6 +51,7 @@ func newOperation(g *generator, pool *operationPool) *operation {
 	o.source.Seed(rand.Uint64(), rand.Uint64())
 	o.random = *rand.New(&o.source)
 	o.callback = o.handleResult
+	o.request.Key = o.keyBuffer[:0]
 	return o
 }
 
@@ -59,7 +63,8 @@ func (o *operation) begin(intended, now time.Duration) {
 	var index int
 	var isAdd bool
 	isWrite := o.random.IntN(100) < config.WritePercent
-	o.request.Flags, o.payment = 0, payment{}
+	o.request.Flags = 0
+	o.payment.amount = 0
 	switch {
 	case o.isHot:
 		o.store, o.class, o.delta = config.HotStores[o.sequence%len(config.HotStores)], classHot, 1
@@ -131,6 +136,7 @@ func (o *operation) setIdentity() {
 }
 
 func (o *operation) handleResult(result *command.Result) {
+	prefetch.Value(o)
 	ledger, kind := o.generator.ledger, o.request.Kind
 	outcomeLog := o.generator.config.OutcomeLog
 	if outcomeLog != nil && o.request.HasIdempotencyKey() && result.Status.IsDefinite() {
@@ -213,7 +219,9 @@ func (o *operation) noteUnresolved() {
 	o.generator.unresolvedCount.Add(1)
 	o.generator.ledger.unresolvedIndexes.Store(o.call.index, nil)
 	if o.payment.amount != 0 {
-		o.generator.ledger.unresolvedIndexes.Store(o.payment.destination.index, nil)
+		for _, payee := range o.payment.payees {
+			o.generator.ledger.unresolvedIndexes.Store(payee.index, nil)
+		}
 	}
 }
 

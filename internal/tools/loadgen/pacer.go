@@ -3,6 +3,7 @@ package loadgen
 import (
 	"cmp"
 	"math"
+	"math/rand/v2"
 	"runtime"
 	"time"
 
@@ -97,6 +98,14 @@ func (p *pacer) getIntendedTime() time.Duration {
 	return p.from + time.Duration(min(offset, float64(p.to-p.from)))
 }
 
+// selectClient returns the index of the next operation's client. A rotation among independent clients would space each one's requests evenly.
+func (p *pacer) selectClient() int {
+	if p.loop != nil {
+		return p.firstPosition / p.generator.config.GeneratorCount
+	}
+	return rand.IntN(len(p.generator.pools))
+}
+
 // startBurst starts the operations that are due, up to pacerBurst.
 func (p *pacer) startBurst() {
 	g, maxDelay := p.generator, p.generator.config.MaxSendDelay
@@ -112,7 +121,7 @@ func (p *pacer) startBurst() {
 		if maxDelay > 0 && excess > 0 {
 			p.sequence += int(excess.Seconds() * p.totalRate / float64(p.stride))
 		} else {
-			g.acquireOperation(p.isHot, false, p.sequence, p.firstPosition/g.config.GeneratorCount).begin(intended, now)
+			g.acquireOperation(p.isHot, false, p.sequence, p.selectClient()).begin(intended, now)
 		}
 		p.sequence++
 	}

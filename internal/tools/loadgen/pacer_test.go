@@ -43,7 +43,8 @@ func TestCompareAndSetBacksOff(t *testing.T) {
 	config.WritePercent, config.AddPercent = 100, 0
 	store := newMemoryStore(t)
 	store.intercept = func(request *command.Command, result *command.Result) {
-		if result.Status = command.StatusRejected; request.Kind != command.Put || request.Condition.ExpectedVersion == 0 {
+		result.Status = command.StatusRejected
+		if request.Kind != command.Put || request.Condition.ExpectedVersion == 0 {
 			*result = command.Result{}
 			store.apply(request, result)
 		}

@@ -53,21 +53,21 @@ func BuildOperation(request *command.Command) *wqkvv1.StreamOperation {
 	case command.Resolve:
 		operation.Request = &wqkvv1.StreamOperation_Resolve{Resolve: buildResolveRequest(request)}
 	case command.Transfer:
+		transfer := buildTransferRequest(request)
+		transfer.RequestId, transfer.IdempotencyKey, transfer.FirstSentAt = id, idempotencyKey, firstSentAt
+		operation.Request = &wqkvv1.StreamOperation_Transfer{Transfer: transfer}
 		if request.Transfer.HoldTimeoutMs != 0 {
 			operation.Request = &wqkvv1.StreamOperation_Hold{Hold: &wqkvv1.HoldRequest{
-				From: key, To: string(request.Transfer.Destination), Amount: request.Transfer.Amount,
-				MinBalance: request.Transfer.MinBalance, RequestId: id, IdempotencyKey: idempotencyKey, FirstSentAt: firstSentAt,
+				From: transfer.From, To: transfer.To, Amount: transfer.Amount, Legs: transfer.Legs,
+				MinBalance: transfer.MinBalance, RequestId: id, IdempotencyKey: idempotencyKey, FirstSentAt: firstSentAt,
 				HoldTimeout: durationpb.New(time.Duration(request.Transfer.HoldTimeoutMs) * time.Millisecond),
 			}}
-			break
 		}
-		operation.Request = &wqkvv1.StreamOperation_Transfer{Transfer: &wqkvv1.TransferRequest{
-			From: key, To: string(request.Transfer.Destination), Amount: request.Transfer.Amount,
-			MinBalance: request.Transfer.MinBalance, RequestId: id, IdempotencyKey: idempotencyKey, FirstSentAt: firstSentAt,
-		}}
 	case command.Capture:
 		capture := &wqkvv1.CaptureRequest{From: key, RequestId: id, IdempotencyKey: idempotencyKey, FirstSentAt: firstSentAt}
-		if request.Capture.Amount != 0 {
+		if legAmounts := request.AppendLegAmounts(nil); len(legAmounts) > 1 {
+			capture.LegAmounts = legAmounts
+		} else if request.Capture.Amount != 0 {
 			capture.Amount = new(request.Capture.Amount)
 		} else {
 			capture.CaptureAll = new(true)
@@ -79,6 +79,25 @@ func BuildOperation(request *command.Command) *wqkvv1.StreamOperation {
 		panic("rpcclient: no method for the command kind " + request.Kind.String())
 	}
 	return operation
+}
+
+// buildTransferRequest returns the legs and the minimum of a Transfer, in the short form if it has one leg.
+func buildTransferRequest(transfer *command.Command) *wqkvv1.TransferRequest {
+	request := &wqkvv1.TransferRequest{}
+	if transfer.HasMinBalance() {
+		request.MinBalance = new(transfer.Transfer.MinBalance)
+	}
+	legs := transfer.AppendLegs(nil)
+	if len(legs) == 1 {
+		request.From = string(legs[0].From)
+		request.To = string(legs[0].To)
+		request.Amount = legs[0].Amount
+		return request
+	}
+	for _, leg := range legs {
+		request.Legs = append(request.Legs, &wqkvv1.Leg{From: string(leg.From), To: string(leg.To), Amount: leg.Amount})
+	}
+	return request
 }
 
 // buildResolveRequest takes the result of command.Command.BuildResolve.
@@ -153,7 +172,7 @@ var resolveResults = map[string]command.Result{
 
 // parseReason returns ReasonNone for an empty or unknown name.
 func parseReason(name string) command.Reason {
-	for reason := command.ReasonNone; name != "" && reason <= command.ReasonExpired; reason++ {
+	for reason := command.ReasonNone; name != "" && reason < command.ReasonReserved; reason++ {
 		if reason.String() == name {
 			return reason
 		}

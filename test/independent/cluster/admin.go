@@ -69,6 +69,15 @@ func KillNodes(nodes []*Node) {
 	Stop(syscall.SIGKILL, processes...)
 }
 
+// KillAndWipeNodes leaves nodes stopped, without their data directories.
+func KillAndWipeNodes(nodes []*Node) (err error) {
+	KillNodes(nodes)
+	for _, node := range nodes {
+		err = errors.Join(err, node.WipeDisk())
+	}
+	return err
+}
+
 // PauseNodes pauses nodes until StartNodes.
 func PauseNodes(nodes []*Node) {
 	for _, node := range nodes {
@@ -113,6 +122,7 @@ func (c *Cluster) Heal(ctx context.Context, timeout time.Duration) error {
 		if err != nil {
 			return err
 		}
+		c.noteCells(status)
 		for _, node := range status.Nodes {
 			if node.StatusError != "" || node.RecoveringCount+node.LostStateCount+node.MissingCount+node.HaltedCount > 0 {
 				return fmt.Errorf("node has not recovered: %v", node)

@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"bunting.example/independent/driver"
@@ -42,6 +43,8 @@ type Node struct {
 	*Process
 	Connection                      driver.Connection
 	dataDirectory, runtimeDirectory string
+	// cell is as of the last Heal.
+	cell atomic.Uint32
 }
 
 // Cluster is a set of nodes. ListMembers may be called concurrently with changes.

@@ -65,6 +65,11 @@ func (p *Process) SetBinary(path string) {
 	p.command[0] = path
 }
 
+// SetVariable sets an environment variable from the next Start on.
+func (p *Process) SetVariable(name, value string) {
+	p.environment = append(p.environment, name+"="+value) // exec uses the last value of a name.
+}
+
 // SetRejoinClusterID takes effect at the next Start. With an empty clusterID, an empty directory needs `wqkv node add`.
 func (p *Process) SetRejoinClusterID(clusterID string) {
 	p.rejoinClusterID = clusterID

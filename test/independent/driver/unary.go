@@ -120,24 +120,13 @@ func NewGRPC(conn Connection) Unary {
 func NewJSON(address, clusterID string) Unary {
 	httpClient := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 16}}
 	return func(ctx context.Context, method string, request, response proto.Message) record.Response {
-		body, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(request)
-		if err != nil {
-			panic(err)
-		}
-		httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address+"/wqkv.v1.KV/"+method, bytes.NewReader(body))
-		if err != nil {
-			panic(err)
-		}
-		deadline, _ := ctx.Deadline()
-		httpRequest.Header.Set("Connect-Timeout-Ms", strconv.FormatInt(max(1, time.Until(deadline).Milliseconds()), 10))
-		httpRequest.Header.Set("Content-Type", "application/json")
-		httpRequest.Header.Set(ClusterIDHeader, clusterID)
-		httpResponse, err := httpClient.Do(httpRequest)
+		httpResponse, err := httpClient.Do(buildJSONRequest(ctx, address, clusterID, method, request))
 		if err != nil {
 			return newConnectionError(err)
 		}
 		defer httpResponse.Body.Close()
-		if body, err = io.ReadAll(httpResponse.Body); err != nil {
+		body, err := io.ReadAll(httpResponse.Body)
+		if err != nil {
 			return newConnectionError(err)
 		}
 		if httpResponse.StatusCode != http.StatusOK {
@@ -148,6 +137,23 @@ func NewJSON(address, clusterID string) Unary {
 		}
 		return record.Response{}
 	}
+}
+
+// buildJSONRequest requires a deadline in ctx.
+func buildJSONRequest(ctx context.Context, address, clusterID, method string, request proto.Message) *http.Request {
+	body, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(request)
+	if err != nil {
+		panic(err)
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address+"/wqkv.v1.KV/"+method, bytes.NewReader(body))
+	if err != nil {
+		panic(err)
+	}
+	deadline, _ := ctx.Deadline()
+	httpRequest.Header.Set("Connect-Timeout-Ms", strconv.FormatInt(max(1, time.Until(deadline).Milliseconds()), 10))
+	httpRequest.Header.Set("Content-Type", "application/json")
+	httpRequest.Header.Set(ClusterIDHeader, clusterID)
+	return httpRequest
 }
 
 func parseJSONError(body []byte) record.Response {

@@ -49,7 +49,7 @@ func TestBackupsDuringMaintenance(t *testing.T) {
 		l.writePayments(1000)
 		directories := c.backUpDuring(func() {
 			c.restartInTurn(c.Binary)
-			for _, node := range c.shuffleMembers()[:3] {
+			for _, node := range c.ShuffleMembers()[:3] {
 				c.replaceNode(node)
 			}
 		})

@@ -1,6 +1,7 @@
 package resends
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,10 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"bunting.example/independent/cluster"
 	"bunting.example/independent/driver"
@@ -35,6 +40,8 @@ type testCluster struct {
 	t *testing.T
 	// usesOldAPI limits the clients to the requests of earlier releases. It changes only while no client runs.
 	usesOldAPI bool
+	// runsFirstRelease describes the cluster at its start.
+	runsFirstRelease bool
 	// isRestored means that a Resolve cancels no recent write, which the backup's cluster may have applied.
 	isRestored bool
 
@@ -132,6 +139,20 @@ func (c *testCluster) settle(request record.Request) (response record.Response) 
 	return response
 }
 
+// callUntilAnswered sends an idempotent request to random nodes over gRPC, without recording it. failed_precondition is an answer.
+func (c *testCluster) callUntilAnswered(method string, request, response proto.Message) (err error) {
+	waitError := cluster.WaitUntil(c.t.Context(), recoveryTimeout, func() error {
+		ctx, cancel := context.WithTimeout(c.t.Context(), 2*time.Second)
+		defer cancel()
+		err = c.ShuffleMembers()[0].Connection.Call(ctx, method, request, response)
+		if status.Code(err) == codes.FailedPrecondition {
+			return nil
+		}
+		return err
+	})
+	return cmp.Or(waitError, err)
+}
+
 func (c *testCluster) runCommand(arguments ...string) {
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), recoveryTimeout)
@@ -176,20 +197,10 @@ func (c *testCluster) heal() {
 	})
 }
 
-func (c *testCluster) shuffleMembers() []*cluster.Node {
-	members := c.ListMembers()
-	rand.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
-	return members
-}
-
-func (c *testCluster) pickMinority() []*cluster.Node {
-	return c.shuffleMembers()[:(c.ReplicaCount-1)/2]
-}
-
 // restartInTurn restarts each node with binary, as a rolling upgrade does.
 func (c *testCluster) restartInTurn(binary string) {
 	c.t.Helper()
-	for _, node := range c.shuffleMembers() {
+	for _, node := range c.ShuffleMembers() {
 		cluster.Stop(syscall.SIGTERM, node.Process)
 		node.SetBinary(binary)
 		requireNoError(c.t, errors.Join(node.Start(), node.WaitUntilHealthy(c.t.Context(), "/startupz")))

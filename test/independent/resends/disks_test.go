@@ -107,7 +107,7 @@ func TestReplacementOfFullNodes(t *testing.T) {
 			disk.fill(t, 4<<20)
 		}
 		l.waitForRefusedWrite()
-		for _, node := range c.shuffleMembers() {
+		for _, node := range c.ShuffleMembers() {
 			c.replaceNode(node)
 		}
 		l.writePayments(200)
@@ -121,7 +121,7 @@ func TestReplacementOntoFullDisk(t *testing.T) {
 		c, disks := startClusterOnSmallDisks(t, replicaCount)
 		l := c.openLedger("payments")
 		l.writePayments(2000)
-		old := c.shuffleMembers()[0]
+		old := c.ShuffleMembers()[0]
 		added := c.startEmptyNode()
 		newDisk := disks[c.NodeCount]
 		newDisk.fill(t, 4<<20)

@@ -7,21 +7,19 @@ import (
 	"bunting.example/independent/cluster"
 )
 
+func (c *testCluster) wipeMinority() { requireNoError(c.t, cluster.KillAndWipeNodes(c.PickMinority())) }
+
 func TestKillsAndDamagedFiles(t *testing.T) {
 	runWithReplicas(t, 7, func(t *testing.T, replicaCount int) {
 		c := startCluster(t, newConfig(t, "cluster", replicaCount))
 		l := c.openLedger("payments")
 		l.writePayments(600)
 		l.runUnderLoad(func() {
-			cluster.KillNodes(c.pickMinority())
+			cluster.KillNodes(c.PickMinority())
 			l.writePayments(100)
 			cluster.KillNodes(c.ListMembers())
 			c.heal()
-			wiped := c.pickMinority()
-			cluster.KillNodes(wiped)
-			for _, node := range wiped {
-				requireNoError(t, node.WipeDisk())
-			}
+			c.wipeMinority()
 			c.heal()
 		})
 		c.waitForIdleArchive()
@@ -44,7 +42,7 @@ func TestReplacementOfEveryNode(t *testing.T) {
 		l := c.openLedger("payments")
 		l.writePayments(600)
 		l.runUnderLoad(func() {
-			originals := c.shuffleMembers()
+			originals := c.ShuffleMembers()
 			originals[0].AllowExit()
 			c.runCommand("node", "remove", originals[0].Name)
 			c.discardNode(originals[0])
@@ -63,7 +61,7 @@ func TestTrustedDisks(t *testing.T) {
 		l := c.openLedger("payments")
 		l.runUnderLoad(func() {
 			l.writePayments(600)
-			members := c.shuffleMembers()
+			members := c.ShuffleMembers()
 			cluster.KillNodes(members)
 			for _, node := range members {
 				requireNoError(t, node.ClearRuntimeDirectory())
@@ -90,7 +88,7 @@ func TestReplacementOfNodeWithLastCopies(t *testing.T) {
 		l := c.openLedger("payments")
 		l.writePayments(2000)
 		c.waitForIdleArchive()
-		members := c.shuffleMembers()
+		members := c.ShuffleMembers()
 		for _, node := range members[1:] {
 			paths, err := node.ListArchiveFiles()
 			requireNoError(t, err)

@@ -36,7 +36,7 @@ func (c *testCluster) findIntactCopies() map[string][]string {
 func (c *testCluster) waitForIdleArchive() {
 	c.t.Helper()
 	var previousNames []string
-	var changedAt time.Time
+	changedAt := time.Now()
 	c.waitUntil(func() error {
 		copiesByName := c.findIntactCopies()
 		for name, paths := range copiesByName {

@@ -1,6 +1,7 @@
 package resends
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 
 	"bunting.example/independent/check"
 	"bunting.example/independent/record"
+	"bunting.example/wqkv/client"
 )
 
 const (
@@ -29,6 +31,7 @@ var lastIdentity atomic.Int64
 type settledWrite struct {
 	request record.Request
 	outcome record.Response
+	sentAt  time.Time
 }
 
 // ledger has the first outcomes of the writes to its keys, and the balances that follow from them.
@@ -38,37 +41,52 @@ type ledger struct {
 	prefix  string
 	// isAlwaysDated gives every new write a first_sent_at, and not only half of them.
 	isAlwaysDated bool
+	// isLimitedToFirstRelease omits what that release lacks: idempotency keys, payments, and the field balance.
+	isLimitedToFirstRelease bool
 	// allowsForgetting accepts the refusal of a resend in place of its first outcome. forgottenCount counts those.
 	allowsForgetting bool
 	forgottenCount   atomic.Int64
 
-	mutex  sync.Mutex
-	writes []settledWrite
+	mutex     sync.Mutex
+	writes    []settledWrite
+	openHolds []record.Request
 	// balances has 0 for a key that must be absent.
 	balances map[string]int64
 }
 
 func (c *testCluster) openLedger(prefix string) *ledger {
 	c.t.Helper()
-	l := &ledger{cluster: c, prefix: prefix, balances: map[string]int64{}}
+	l := &ledger{cluster: c, prefix: prefix, balances: map[string]int64{}, isLimitedToFirstRelease: c.runsFirstRelease}
 	for index := range accountCount {
-		put := record.Request{Method: record.Put, Key: l.getAccount(index), Amount: initialBalance}
-		requireNoError(c.t, l.execute(l.addIdentity(put), "", map[string]int64{put.Key: initialBalance}))
+		key := l.getAccount(index)
+		requireNoError(c.t, l.execute(l.buildCreation(key, initialBalance), "", map[string]int64{key: initialBalance}))
 	}
 	return l
+}
+
+// buildCreation returns a write that gives the missing key its balance.
+func (l *ledger) buildCreation(key string, balance int64) record.Request {
+	if l.isLimitedToFirstRelease {
+		return l.addIdentity(record.Request{Method: record.Add, Key: key, Amount: balance, Create: true})
+	}
+	return l.addIdentity(record.Request{Method: record.Put, Key: key, Amount: balance})
 }
 
 // copyTo returns the ledger that a restore of a backup of this moment must give to restored.
 func (l *ledger) copyTo(restored *testCluster) *ledger {
 	return &ledger{
 		cluster: restored, prefix: l.prefix, isAlwaysDated: l.isAlwaysDated, allowsForgetting: l.allowsForgetting,
-		writes: slices.Clone(l.writes), balances: maps.Clone(l.balances),
+		writes: slices.Clone(l.writes), openHolds: slices.Clone(l.openHolds), balances: maps.Clone(l.balances),
 	}
 }
 
 func (l *ledger) getAccount(index int) string { return fmt.Sprintf("%s/account/%d", l.prefix, index) }
 
 func (l *ledger) addIdentity(request record.Request) record.Request {
+	if l.isLimitedToFirstRelease {
+		request.RequestID = client.NewRequestID().String()
+		return request
+	}
 	request.IdempotencyKey = fmt.Sprintf("order-%d", lastIdentity.Add(1))
 	if !l.cluster.usesOldAPI && (l.isAlwaysDated || rand.N(2) == 0) {
 		request.FirstSentUnixMs = time.Now().UnixMilli()
@@ -78,13 +96,14 @@ func (l *ledger) addIdentity(request record.Request) record.Request {
 
 // execute settles a new write, whose outcome must have expectedReason and changes the balances by deltas.
 func (l *ledger) execute(request record.Request, expectedReason string, deltas map[string]int64) error {
+	sentAt := time.Now()
 	outcome := l.cluster.settle(request)
 	if !outcome.IsFinal() || outcome.Reason != expectedReason || outcome.Applied != (expectedReason == "") {
 		return fmt.Errorf("the new write %+v got %+v, expected the reason %q", request, outcome, expectedReason)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.writes = append(l.writes, settledWrite{request.GetWrite(), outcome})
+	l.writes = append(l.writes, settledWrite{request.GetWrite(), outcome, sentAt})
 	for key, delta := range deltas {
 		l.balances[key] += delta
 	}
@@ -99,7 +118,11 @@ func (l *ledger) executeRandomWrite() error {
 	amount := 2 + rand.Int64N(1000)
 	add := l.addIdentity(record.Request{Method: record.Add, Key: from, Amount: amount})
 	transfer := l.addIdentity(record.Request{Method: record.Transfer, Key: from, To: to, Amount: amount})
-	switch rand.N(10) {
+	kind := rand.N(10)
+	if l.isLimitedToFirstRelease && kind >= 3 {
+		kind = 9
+	}
+	switch kind {
 	case 0:
 		add.MaxBalance = 1
 		return l.execute(add, "above_max_balance", nil)
@@ -119,8 +142,7 @@ func (l *ledger) executeRandomWrite() error {
 
 // createAndDeleteKey leaves a Put whose second application would create the key again.
 func (l *ledger) createAndDeleteKey() error {
-	put := l.addIdentity(record.Request{Method: record.Put, Amount: 1})
-	put.Key = l.prefix + "/deleted/" + put.IdempotencyKey
+	put := l.buildCreation(fmt.Sprint(l.prefix, "/deleted/", lastIdentity.Add(1)), 1)
 	if err := l.execute(put, "", map[string]int64{put.Key: 1}); err != nil {
 		return err
 	}
@@ -133,11 +155,29 @@ func (l *ledger) openAndCloseHold(hold record.Request) error {
 	if err := l.execute(hold, "", map[string]int64{hold.Key: -hold.Amount}); err != nil {
 		return err
 	}
+	if rand.N(8) > 0 {
+		return l.closeHold(hold)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.openHolds = append(l.openHolds, hold)
+	return nil
+}
+
+// closeOpenHolds passes the first send of each, which a Capture needs for a hold from before protocol version 4.
+func (l *ledger) closeOpenHolds(firstSentAt time.Time) {
+	l.cluster.t.Helper()
+	holds := l.openHolds
+	l.openHolds = nil
+	l.runConcurrently(len(holds), func(index int) error {
+		holds[index].FirstSentUnixMs = cmp.Or(holds[index].FirstSentUnixMs, firstSentAt.UnixMilli())
+		return l.closeHold(holds[index])
+	})
+}
+
+func (l *ledger) closeHold(hold record.Request) error {
 	closing := record.Request{Method: record.Void, Key: hold.Key, IdempotencyKey: hold.IdempotencyKey, FirstSentUnixMs: hold.FirstSentUnixMs}
-	switch rand.N(8) {
-	case 0:
-		return nil
-	case 1, 2:
+	if rand.N(7) < 2 {
 		return l.execute(closing, "", map[string]int64{hold.Key: hold.Amount})
 	}
 	closing.Method = record.Capture
@@ -214,7 +254,7 @@ func (l *ledger) runUnderLoad(inject func()) {
 	inject()
 }
 
-// verify resends every write, and then reads every key.
+// verify resends every write, and then reads every key and its statement.
 func (l *ledger) verify() {
 	l.cluster.t.Helper()
 	l.runConcurrently(len(l.writes), func(index int) error { return l.resend(l.writes[index]) })
@@ -227,5 +267,10 @@ func (l *ledger) verify() {
 		}
 		return nil
 	})
-	l.cluster.t.Logf("verified %d writes, with %d refused resends so far", len(l.writes), l.forgottenCount.Load())
+	changeCount := 0
+	if !l.cluster.usesOldAPI {
+		l.verifyLookups()
+		changeCount = l.verifyStatements(keys)
+	}
+	l.cluster.t.Logf("verified %d writes and %d changes, with %d refused resends so far", len(l.writes), changeCount, l.forgottenCount.Load())
 }

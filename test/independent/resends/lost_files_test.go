@@ -19,6 +19,7 @@ func TestFilesWithoutCopy(t *testing.T) {
 		c := startCluster(t, newConfig(t, "cluster", replicaCount))
 		l := c.openLedger("payments")
 		l.writePayments(800)
+		c.waitForFileInEachShard()
 		c.waitForIdleArchive()
 		c.runCommand("backup", c.getPath("base"))
 		cluster.KillNodes(c.ListMembers())
@@ -35,7 +36,7 @@ func TestFilesWithoutCopy(t *testing.T) {
 		l.isAlwaysDated = true
 		l.verifyRestore(c.getPath("salvaged"), 4)
 
-		wiped := c.shuffleMembers()[0]
+		wiped := c.ShuffleMembers()[0]
 		cluster.KillNodes([]*cluster.Node{wiped})
 		c.requireCommandError("may have a good copy", "recover", "drop-file", files[0].Name, "--confirm")
 		requireNoError(t, wiped.WipeDisk())
@@ -49,6 +50,22 @@ func TestFilesWithoutCopy(t *testing.T) {
 		if l.forgottenCount.Load() == 0 {
 			t.Fatal("no resend was refused, expected those of the dropped files to be")
 		}
+	})
+}
+
+// waitForFileInEachShard gives loseLargestFiles a file to remove. An archive whose first files are late also looks idle.
+func (c *testCluster) waitForFileInEachShard() {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		hasFile := map[string]bool{}
+		for name := range c.findIntactCopies() {
+			shard, _, _ := strings.Cut(name, "-")
+			hasFile[shard] = true
+		}
+		if len(hasFile) < c.ShardCount {
+			return fmt.Errorf("%d shards have an archive file, expected %d", len(hasFile), c.ShardCount)
+		}
+		return nil
 	})
 }
 
@@ -126,8 +143,9 @@ func TestDropDuringReplacementOfDeadNode(t *testing.T) {
 		c := startCluster(t, newConfig(t, "cluster", replicaCount))
 		l := c.openLedger("payments")
 		l.writePayments(300)
+		c.waitForFileInEachShard()
 		c.waitForIdleArchive()
-		dead := c.shuffleMembers()[0]
+		dead := c.ShuffleMembers()[0]
 		cluster.KillNodes([]*cluster.Node{dead})
 		c.loseLargestFiles()
 		added := c.startEmptyNode()

@@ -22,6 +22,9 @@ var (
 	replicaCountList = flag.String("replicas", "", "run every test, also the long ones, at each of these replica counts, such as 5,6,7")
 	outputDirectory  = flag.String("output", "", "directory that keeps each test's record and logs (default: a temporary one)")
 
+	// releasedCommits has the release with protocol version i+1 at index i.
+	releasedCommits = []string{"2b31e5e", "8f30b3f", "6a4e5e2", "ef65440"}
+
 	buildDirectory  string
 	buildCheckout   = sync.OnceValues(func() (string, error) { return cluster.BuildCheckout(repositoryRoot, buildDirectory) })
 	releaseBuilders = map[string]func() (string, error){}
@@ -33,7 +36,7 @@ func TestMain(m *testing.M) {
 		log.Fatal(err)
 	}
 	defer os.RemoveAll(buildDirectory)
-	for _, commit := range []string{"8f30b3f", "ef65440"} {
+	for _, commit := range releasedCommits {
 		releaseBuilders[commit] = sync.OnceValues(func() (string, error) {
 			return cluster.BuildRelease(repositoryRoot, commit, buildDirectory)
 		})

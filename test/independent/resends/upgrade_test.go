@@ -15,6 +15,7 @@ func startReleasedCluster(t *testing.T, commit string, replicaCount int) (*testC
 	config.Binary = getBinary(t, releaseBuilders[commit])
 	c := startCluster(t, config)
 	c.Binary = getBinary(t, buildCheckout)
+	c.runsFirstRelease = commit == releasedCommits[0]
 	l := c.openLedger("payments")
 	l.writePayments(400)
 	return c, l
@@ -23,6 +24,11 @@ func startReleasedCluster(t *testing.T, commit string, replicaCount int) (*testC
 func (c *testCluster) upgradeNodes(binary string, protocolVersion uint32) {
 	c.t.Helper()
 	c.restartInTurn(binary)
+	c.waitForProtocolVersion(protocolVersion)
+}
+
+func (c *testCluster) waitForProtocolVersion(protocolVersion uint32) {
+	c.t.Helper()
 	c.waitForStatus(fmt.Sprint("protocol version ", protocolVersion), func(status *api.ClusterStatus) bool {
 		return status.ProtocolVersion == protocolVersion
 	})
@@ -91,7 +97,7 @@ func TestUpgradeToFiniteRetention(t *testing.T) {
 			return nil
 		})
 		// These nodes restart with the short retention in their maps.
-		cluster.KillNodes(c.pickMinority())
+		cluster.KillNodes(c.PickMinority())
 		c.runCommand("settings", "set", "idempotency_retention=unlimited")
 		cluster.KillNodes(c.ListMembers())
 		c.heal()

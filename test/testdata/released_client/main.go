@@ -22,6 +22,7 @@ import (
 
 const (
 	workerCount = 32
+	callTimeout = 20 * time.Second
 	// Half of the workers get a new client after this many rounds, so that clients start with every version of the map.
 	roundsPerClient = 10
 )
@@ -30,7 +31,7 @@ const (
 var startTime = time.Now()
 
 func openClient() *client.Client {
-	opened, err := client.New(context.Background(), client.Config{Endpoints: os.Args[2:], Timeout: 20 * time.Second})
+	opened, err := client.New(context.Background(), client.Config{Endpoints: os.Args[2:], Timeout: callTimeout})
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -57,7 +58,13 @@ func incrementTwice(store *client.Client, key string, expected int64) error {
 
 func expectOutcome(store *client.Client, key, idempotencyKey string, expected client.Outcome) error {
 	request := client.ResolveRequest{Key: key, IdempotencyKey: idempotencyKey, FirstSentAt: startTime}
-	resolved, err := store.Resolve(context.Background(), request)
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	resolved, err := store.Resolve(ctx, request)
+	// A transfer is acknowledged before its source has logged the credit, so a change of leader can leave it pending.
+	for err == nil && resolved.Outcome == client.OutcomePending {
+		resolved, err = store.Resolve(ctx, request)
+	}
 	if err != nil || resolved.Outcome != expected {
 		return fmt.Errorf("Resolve of %s returned %+v, error %v; expected %s", idempotencyKey, resolved, err, expected)
 	}

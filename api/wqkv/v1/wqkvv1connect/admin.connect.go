@@ -59,6 +59,8 @@ const (
 	AdminGetSettingsProcedure = "/wqkv.v1.Admin/GetSettings"
 	// AdminSetSettingsProcedure is the fully-qualified name of the Admin's SetSettings RPC.
 	AdminSetSettingsProcedure = "/wqkv.v1.Admin/SetSettings"
+	// AdminGetImportGrantsProcedure is the fully-qualified name of the Admin's GetImportGrants RPC.
+	AdminGetImportGrantsProcedure = "/wqkv.v1.Admin/GetImportGrants"
 	// AdminSetFaultProcedure is the fully-qualified name of the Admin's SetFault RPC.
 	AdminSetFaultProcedure = "/wqkv.v1.Admin/SetFault"
 	// AdminGetShardDigestsProcedure is the fully-qualified name of the Admin's GetShardDigests RPC.
@@ -111,6 +113,8 @@ type AdminClient interface {
 	GetSettings(context.Context, *connect.Request[v1.GetSettingsRequest]) (*connect.Response[v1.SettingList], error)
 	// SetSettings changes settings in one step, under load, and returns all of them. A repeat changes nothing.
 	SetSettings(context.Context, *connect.Request[v1.SetSettingsRequest]) (*connect.Response[v1.SettingList], error)
+	// GetImportGrants says which keys the caller may import, by the grants of the node that is asked.
+	GetImportGrants(context.Context, *connect.Request[v1.GetImportGrantsRequest]) (*connect.Response[v1.ImportGrants], error)
 	// SetFault replaces a node's injected faults. It requires --enable-fault-injection.
 	SetFault(context.Context, *connect.Request[v1.SetFaultRequest]) (*connect.Response[v1.SetFaultResponse], error)
 	// GetShardDigests hashes a node's replicas. Replicas at one applied index have equal digests.
@@ -220,6 +224,12 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(adminMethods.ByName("SetSettings")),
 			connect.WithClientOptions(opts...),
 		),
+		getImportGrants: connect.NewClient[v1.GetImportGrantsRequest, v1.ImportGrants](
+			httpClient,
+			baseURL+AdminGetImportGrantsProcedure,
+			connect.WithSchema(adminMethods.ByName("GetImportGrants")),
+			connect.WithClientOptions(opts...),
+		),
 		setFault: connect.NewClient[v1.SetFaultRequest, v1.SetFaultResponse](
 			httpClient,
 			baseURL+AdminSetFaultProcedure,
@@ -286,6 +296,7 @@ type adminClient struct {
 	replaceNode      *connect.Client[v1.ReplaceNodeRequest, v1.MembershipResponse]
 	getSettings      *connect.Client[v1.GetSettingsRequest, v1.SettingList]
 	setSettings      *connect.Client[v1.SetSettingsRequest, v1.SettingList]
+	getImportGrants  *connect.Client[v1.GetImportGrantsRequest, v1.ImportGrants]
 	setFault         *connect.Client[v1.SetFaultRequest, v1.SetFaultResponse]
 	getShardDigests  *connect.Client[v1.GetShardDigestsRequest, v1.GetShardDigestsResponse]
 	clearLostState   *connect.Client[v1.ClearLostStateRequest, v1.ClearLostStateResponse]
@@ -359,6 +370,11 @@ func (c *adminClient) GetSettings(ctx context.Context, req *connect.Request[v1.G
 // SetSettings calls wqkv.v1.Admin.SetSettings.
 func (c *adminClient) SetSettings(ctx context.Context, req *connect.Request[v1.SetSettingsRequest]) (*connect.Response[v1.SettingList], error) {
 	return c.setSettings.CallUnary(ctx, req)
+}
+
+// GetImportGrants calls wqkv.v1.Admin.GetImportGrants.
+func (c *adminClient) GetImportGrants(ctx context.Context, req *connect.Request[v1.GetImportGrantsRequest]) (*connect.Response[v1.ImportGrants], error) {
+	return c.getImportGrants.CallUnary(ctx, req)
 }
 
 // SetFault calls wqkv.v1.Admin.SetFault.
@@ -435,6 +451,8 @@ type AdminHandler interface {
 	GetSettings(context.Context, *connect.Request[v1.GetSettingsRequest]) (*connect.Response[v1.SettingList], error)
 	// SetSettings changes settings in one step, under load, and returns all of them. A repeat changes nothing.
 	SetSettings(context.Context, *connect.Request[v1.SetSettingsRequest]) (*connect.Response[v1.SettingList], error)
+	// GetImportGrants says which keys the caller may import, by the grants of the node that is asked.
+	GetImportGrants(context.Context, *connect.Request[v1.GetImportGrantsRequest]) (*connect.Response[v1.ImportGrants], error)
 	// SetFault replaces a node's injected faults. It requires --enable-fault-injection.
 	SetFault(context.Context, *connect.Request[v1.SetFaultRequest]) (*connect.Response[v1.SetFaultResponse], error)
 	// GetShardDigests hashes a node's replicas. Replicas at one applied index have equal digests.
@@ -540,6 +558,12 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(adminMethods.ByName("SetSettings")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminGetImportGrantsHandler := connect.NewUnaryHandler(
+		AdminGetImportGrantsProcedure,
+		svc.GetImportGrants,
+		connect.WithSchema(adminMethods.ByName("GetImportGrants")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminSetFaultHandler := connect.NewUnaryHandler(
 		AdminSetFaultProcedure,
 		svc.SetFault,
@@ -616,6 +640,8 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 			adminGetSettingsHandler.ServeHTTP(w, r)
 		case AdminSetSettingsProcedure:
 			adminSetSettingsHandler.ServeHTTP(w, r)
+		case AdminGetImportGrantsProcedure:
+			adminGetImportGrantsHandler.ServeHTTP(w, r)
 		case AdminSetFaultProcedure:
 			adminSetFaultHandler.ServeHTTP(w, r)
 		case AdminGetShardDigestsProcedure:
@@ -691,6 +717,10 @@ func (UnimplementedAdminHandler) GetSettings(context.Context, *connect.Request[v
 
 func (UnimplementedAdminHandler) SetSettings(context.Context, *connect.Request[v1.SetSettingsRequest]) (*connect.Response[v1.SettingList], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.Admin.SetSettings is not implemented"))
+}
+
+func (UnimplementedAdminHandler) GetImportGrants(context.Context, *connect.Request[v1.GetImportGrantsRequest]) (*connect.Response[v1.ImportGrants], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.Admin.GetImportGrants is not implemented"))
 }
 
 func (UnimplementedAdminHandler) SetFault(context.Context, *connect.Request[v1.SetFaultRequest]) (*connect.Response[v1.SetFaultResponse], error) {

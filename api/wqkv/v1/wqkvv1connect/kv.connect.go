@@ -53,6 +53,14 @@ const (
 	KVCaptureProcedure = "/wqkv.v1.KV/Capture"
 	// KVVoidProcedure is the fully-qualified name of the KV's Void RPC.
 	KVVoidProcedure = "/wqkv.v1.KV/Void"
+	// KVCreateAccountProcedure is the fully-qualified name of the KV's CreateAccount RPC.
+	KVCreateAccountProcedure = "/wqkv.v1.KV/CreateAccount"
+	// KVUpdateAccountProcedure is the fully-qualified name of the KV's UpdateAccount RPC.
+	KVUpdateAccountProcedure = "/wqkv.v1.KV/UpdateAccount"
+	// KVGetAccountProcedure is the fully-qualified name of the KV's GetAccount RPC.
+	KVGetAccountProcedure = "/wqkv.v1.KV/GetAccount"
+	// KVListHoldsProcedure is the fully-qualified name of the KV's ListHolds RPC.
+	KVListHoldsProcedure = "/wqkv.v1.KV/ListHolds"
 	// KVScanProcedure is the fully-qualified name of the KV's Scan RPC.
 	KVScanProcedure = "/wqkv.v1.KV/Scan"
 	// KVListChangesProcedure is the fully-qualified name of the KV's ListChanges RPC.
@@ -77,7 +85,7 @@ type KVClient interface {
 	Add(context.Context, *connect.Request[v1.AddRequest]) (*connect.Response[v1.AddResponse], error)
 	// Resolve settles a write that has no outcome: it returns the first one, or cancels the write.
 	Resolve(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.ResolveResponse], error)
-	// Transfer moves an amount between two balances, all or nothing and exactly once.
+	// Transfer moves amounts between balances, all or nothing and exactly once.
 	Transfer(context.Context, *connect.Request[v1.TransferRequest]) (*connect.Response[v1.TransferResponse], error)
 	// Hold debits an amount, and keeps it until a Capture, a Void or its timeout.
 	Hold(context.Context, *connect.Request[v1.HoldRequest]) (*connect.Response[v1.HoldResponse], error)
@@ -85,6 +93,14 @@ type KVClient interface {
 	Capture(context.Context, *connect.Request[v1.CaptureRequest]) (*connect.Response[v1.CaptureResponse], error)
 	// Void returns a held amount to its source.
 	Void(context.Context, *connect.Request[v1.VoidRequest]) (*connect.Response[v1.VoidResponse], error)
+	// CreateAccount creates a balance with an asset and with rules, which only payments can change.
+	CreateAccount(context.Context, *connect.Request[v1.CreateAccountRequest]) (*connect.Response[v1.CreateAccountResponse], error)
+	// UpdateAccount changes an account's rules.
+	UpdateAccount(context.Context, *connect.Request[v1.UpdateAccountRequest]) (*connect.Response[v1.UpdateAccountResponse], error)
+	// GetAccount is a linearizable read of one account.
+	GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error)
+	// ListHolds lists the open holds of a paying key, one page per call.
+	ListHolds(context.Context, *connect.Request[v1.ListHoldsRequest]) (*connect.Response[v1.ListHoldsResponse], error)
 	// Scan lists keys in hash order, one page per call.
 	Scan(context.Context, *connect.Request[v1.ScanRequest]) (*connect.Response[v1.ScanResponse], error)
 	// ListChanges lists a key's changes, newest first, one page per call. It includes every write that was
@@ -167,6 +183,30 @@ func NewKVClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.
 			connect.WithSchema(kVMethods.ByName("Void")),
 			connect.WithClientOptions(opts...),
 		),
+		createAccount: connect.NewClient[v1.CreateAccountRequest, v1.CreateAccountResponse](
+			httpClient,
+			baseURL+KVCreateAccountProcedure,
+			connect.WithSchema(kVMethods.ByName("CreateAccount")),
+			connect.WithClientOptions(opts...),
+		),
+		updateAccount: connect.NewClient[v1.UpdateAccountRequest, v1.UpdateAccountResponse](
+			httpClient,
+			baseURL+KVUpdateAccountProcedure,
+			connect.WithSchema(kVMethods.ByName("UpdateAccount")),
+			connect.WithClientOptions(opts...),
+		),
+		getAccount: connect.NewClient[v1.GetAccountRequest, v1.GetAccountResponse](
+			httpClient,
+			baseURL+KVGetAccountProcedure,
+			connect.WithSchema(kVMethods.ByName("GetAccount")),
+			connect.WithClientOptions(opts...),
+		),
+		listHolds: connect.NewClient[v1.ListHoldsRequest, v1.ListHoldsResponse](
+			httpClient,
+			baseURL+KVListHoldsProcedure,
+			connect.WithSchema(kVMethods.ByName("ListHolds")),
+			connect.WithClientOptions(opts...),
+		),
 		scan: connect.NewClient[v1.ScanRequest, v1.ScanResponse](
 			httpClient,
 			baseURL+KVScanProcedure,
@@ -196,20 +236,24 @@ func NewKVClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.
 
 // kVClient implements KVClient.
 type kVClient struct {
-	get         *connect.Client[v1.GetRequest, v1.GetResponse]
-	batchGet    *connect.Client[v1.BatchGetRequest, v1.BatchGetResponse]
-	put         *connect.Client[v1.PutRequest, v1.PutResponse]
-	delete      *connect.Client[v1.DeleteRequest, v1.DeleteResponse]
-	add         *connect.Client[v1.AddRequest, v1.AddResponse]
-	resolve     *connect.Client[v1.ResolveRequest, v1.ResolveResponse]
-	transfer    *connect.Client[v1.TransferRequest, v1.TransferResponse]
-	hold        *connect.Client[v1.HoldRequest, v1.HoldResponse]
-	capture     *connect.Client[v1.CaptureRequest, v1.CaptureResponse]
-	void        *connect.Client[v1.VoidRequest, v1.VoidResponse]
-	scan        *connect.Client[v1.ScanRequest, v1.ScanResponse]
-	listChanges *connect.Client[v1.ListChangesRequest, v1.ListChangesResponse]
-	lookup      *connect.Client[v1.LookupRequest, v1.LookupResponse]
-	watch       *connect.Client[v1.WatchRequest, v1.WatchResponse]
+	get           *connect.Client[v1.GetRequest, v1.GetResponse]
+	batchGet      *connect.Client[v1.BatchGetRequest, v1.BatchGetResponse]
+	put           *connect.Client[v1.PutRequest, v1.PutResponse]
+	delete        *connect.Client[v1.DeleteRequest, v1.DeleteResponse]
+	add           *connect.Client[v1.AddRequest, v1.AddResponse]
+	resolve       *connect.Client[v1.ResolveRequest, v1.ResolveResponse]
+	transfer      *connect.Client[v1.TransferRequest, v1.TransferResponse]
+	hold          *connect.Client[v1.HoldRequest, v1.HoldResponse]
+	capture       *connect.Client[v1.CaptureRequest, v1.CaptureResponse]
+	void          *connect.Client[v1.VoidRequest, v1.VoidResponse]
+	createAccount *connect.Client[v1.CreateAccountRequest, v1.CreateAccountResponse]
+	updateAccount *connect.Client[v1.UpdateAccountRequest, v1.UpdateAccountResponse]
+	getAccount    *connect.Client[v1.GetAccountRequest, v1.GetAccountResponse]
+	listHolds     *connect.Client[v1.ListHoldsRequest, v1.ListHoldsResponse]
+	scan          *connect.Client[v1.ScanRequest, v1.ScanResponse]
+	listChanges   *connect.Client[v1.ListChangesRequest, v1.ListChangesResponse]
+	lookup        *connect.Client[v1.LookupRequest, v1.LookupResponse]
+	watch         *connect.Client[v1.WatchRequest, v1.WatchResponse]
 }
 
 // Get calls wqkv.v1.KV.Get.
@@ -262,6 +306,26 @@ func (c *kVClient) Void(ctx context.Context, req *connect.Request[v1.VoidRequest
 	return c.void.CallUnary(ctx, req)
 }
 
+// CreateAccount calls wqkv.v1.KV.CreateAccount.
+func (c *kVClient) CreateAccount(ctx context.Context, req *connect.Request[v1.CreateAccountRequest]) (*connect.Response[v1.CreateAccountResponse], error) {
+	return c.createAccount.CallUnary(ctx, req)
+}
+
+// UpdateAccount calls wqkv.v1.KV.UpdateAccount.
+func (c *kVClient) UpdateAccount(ctx context.Context, req *connect.Request[v1.UpdateAccountRequest]) (*connect.Response[v1.UpdateAccountResponse], error) {
+	return c.updateAccount.CallUnary(ctx, req)
+}
+
+// GetAccount calls wqkv.v1.KV.GetAccount.
+func (c *kVClient) GetAccount(ctx context.Context, req *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error) {
+	return c.getAccount.CallUnary(ctx, req)
+}
+
+// ListHolds calls wqkv.v1.KV.ListHolds.
+func (c *kVClient) ListHolds(ctx context.Context, req *connect.Request[v1.ListHoldsRequest]) (*connect.Response[v1.ListHoldsResponse], error) {
+	return c.listHolds.CallUnary(ctx, req)
+}
+
 // Scan calls wqkv.v1.KV.Scan.
 func (c *kVClient) Scan(ctx context.Context, req *connect.Request[v1.ScanRequest]) (*connect.Response[v1.ScanResponse], error) {
 	return c.scan.CallUnary(ctx, req)
@@ -296,7 +360,7 @@ type KVHandler interface {
 	Add(context.Context, *connect.Request[v1.AddRequest]) (*connect.Response[v1.AddResponse], error)
 	// Resolve settles a write that has no outcome: it returns the first one, or cancels the write.
 	Resolve(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.ResolveResponse], error)
-	// Transfer moves an amount between two balances, all or nothing and exactly once.
+	// Transfer moves amounts between balances, all or nothing and exactly once.
 	Transfer(context.Context, *connect.Request[v1.TransferRequest]) (*connect.Response[v1.TransferResponse], error)
 	// Hold debits an amount, and keeps it until a Capture, a Void or its timeout.
 	Hold(context.Context, *connect.Request[v1.HoldRequest]) (*connect.Response[v1.HoldResponse], error)
@@ -304,6 +368,14 @@ type KVHandler interface {
 	Capture(context.Context, *connect.Request[v1.CaptureRequest]) (*connect.Response[v1.CaptureResponse], error)
 	// Void returns a held amount to its source.
 	Void(context.Context, *connect.Request[v1.VoidRequest]) (*connect.Response[v1.VoidResponse], error)
+	// CreateAccount creates a balance with an asset and with rules, which only payments can change.
+	CreateAccount(context.Context, *connect.Request[v1.CreateAccountRequest]) (*connect.Response[v1.CreateAccountResponse], error)
+	// UpdateAccount changes an account's rules.
+	UpdateAccount(context.Context, *connect.Request[v1.UpdateAccountRequest]) (*connect.Response[v1.UpdateAccountResponse], error)
+	// GetAccount is a linearizable read of one account.
+	GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error)
+	// ListHolds lists the open holds of a paying key, one page per call.
+	ListHolds(context.Context, *connect.Request[v1.ListHoldsRequest]) (*connect.Response[v1.ListHoldsResponse], error)
 	// Scan lists keys in hash order, one page per call.
 	Scan(context.Context, *connect.Request[v1.ScanRequest]) (*connect.Response[v1.ScanResponse], error)
 	// ListChanges lists a key's changes, newest first, one page per call. It includes every write that was
@@ -382,6 +454,30 @@ func NewKVHandler(svc KVHandler, opts ...connect.HandlerOption) (string, http.Ha
 		connect.WithSchema(kVMethods.ByName("Void")),
 		connect.WithHandlerOptions(opts...),
 	)
+	kVCreateAccountHandler := connect.NewUnaryHandler(
+		KVCreateAccountProcedure,
+		svc.CreateAccount,
+		connect.WithSchema(kVMethods.ByName("CreateAccount")),
+		connect.WithHandlerOptions(opts...),
+	)
+	kVUpdateAccountHandler := connect.NewUnaryHandler(
+		KVUpdateAccountProcedure,
+		svc.UpdateAccount,
+		connect.WithSchema(kVMethods.ByName("UpdateAccount")),
+		connect.WithHandlerOptions(opts...),
+	)
+	kVGetAccountHandler := connect.NewUnaryHandler(
+		KVGetAccountProcedure,
+		svc.GetAccount,
+		connect.WithSchema(kVMethods.ByName("GetAccount")),
+		connect.WithHandlerOptions(opts...),
+	)
+	kVListHoldsHandler := connect.NewUnaryHandler(
+		KVListHoldsProcedure,
+		svc.ListHolds,
+		connect.WithSchema(kVMethods.ByName("ListHolds")),
+		connect.WithHandlerOptions(opts...),
+	)
 	kVScanHandler := connect.NewUnaryHandler(
 		KVScanProcedure,
 		svc.Scan,
@@ -428,6 +524,14 @@ func NewKVHandler(svc KVHandler, opts ...connect.HandlerOption) (string, http.Ha
 			kVCaptureHandler.ServeHTTP(w, r)
 		case KVVoidProcedure:
 			kVVoidHandler.ServeHTTP(w, r)
+		case KVCreateAccountProcedure:
+			kVCreateAccountHandler.ServeHTTP(w, r)
+		case KVUpdateAccountProcedure:
+			kVUpdateAccountHandler.ServeHTTP(w, r)
+		case KVGetAccountProcedure:
+			kVGetAccountHandler.ServeHTTP(w, r)
+		case KVListHoldsProcedure:
+			kVListHoldsHandler.ServeHTTP(w, r)
 		case KVScanProcedure:
 			kVScanHandler.ServeHTTP(w, r)
 		case KVListChangesProcedure:
@@ -483,6 +587,22 @@ func (UnimplementedKVHandler) Capture(context.Context, *connect.Request[v1.Captu
 
 func (UnimplementedKVHandler) Void(context.Context, *connect.Request[v1.VoidRequest]) (*connect.Response[v1.VoidResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.KV.Void is not implemented"))
+}
+
+func (UnimplementedKVHandler) CreateAccount(context.Context, *connect.Request[v1.CreateAccountRequest]) (*connect.Response[v1.CreateAccountResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.KV.CreateAccount is not implemented"))
+}
+
+func (UnimplementedKVHandler) UpdateAccount(context.Context, *connect.Request[v1.UpdateAccountRequest]) (*connect.Response[v1.UpdateAccountResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.KV.UpdateAccount is not implemented"))
+}
+
+func (UnimplementedKVHandler) GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.KV.GetAccount is not implemented"))
+}
+
+func (UnimplementedKVHandler) ListHolds(context.Context, *connect.Request[v1.ListHoldsRequest]) (*connect.Response[v1.ListHoldsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.KV.ListHolds is not implemented"))
 }
 
 func (UnimplementedKVHandler) Scan(context.Context, *connect.Request[v1.ScanRequest]) (*connect.Response[v1.ScanResponse], error) {

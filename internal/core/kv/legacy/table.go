@@ -155,7 +155,8 @@ func (t *Table) mergeSegment() {
 	last := len(t.segments) - 1
 	source := t.segments[last].data
 	t.replaceSegment(last, nil)
-	if t.segments = sliceutil.DeleteElements(t.segments, last, last+1); last > 0 {
+	t.segments = sliceutil.DeleteElements(t.segments, last, last+1)
+	if last > 0 {
 		t.rebuildSegment(linearhash.FindParentIndex(last), t.segments[linearhash.FindParentIndex(last)].data, source)
 	}
 }

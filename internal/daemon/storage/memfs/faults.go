@@ -108,7 +108,9 @@ func (m *FS) cutPower(seed uint64, corruptsSectors bool) (isCorrupted bool) {
 		}
 	}
 	m.files, m.pendingEntries = maps.Clone(m.durableFiles), nil
-	for _, path := range slices.Sorted(maps.Keys(m.files)) {
+	m.sortedPaths = nil
+	m.changeCount++
+	for _, path := range m.getSortedPaths() {
 		isCorrupted = m.files[path].tearUnsyncedWrites(random, corruptsSectors) || isCorrupted
 	}
 	return isCorrupted
@@ -141,11 +143,18 @@ func (m *FS) Clone(mode CloneMode) *FS {
 	return clone
 }
 
+// CountChanges returns a number that differs from its earlier values if a file or a directory entry may have changed.
+func (m *FS) CountChanges() uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.changeCount
+}
+
 // ListPaths returns the paths of all files in ascending order.
 func (m *FS) ListPaths() []string {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return slices.Sorted(maps.Keys(m.files))
+	return slices.Clone(m.getSortedPaths())
 }
 
 // PeekDurableFile returns the content of the file at path if no power loss can change or remove it, and otherwise nil.
@@ -166,6 +175,8 @@ func (m *FS) LoseFile(path string) {
 	defer m.mutex.Unlock()
 	delete(m.files, path)
 	delete(m.durableFiles, path)
+	m.sortedPaths = nil
+	m.changeCount++
 }
 
 // EditFile durably replaces the content of the file at path with the result of edit, which may
@@ -174,6 +185,7 @@ func (m *FS) EditFile(path string, edit func(data []byte) []byte) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	node := m.files[path]
+	m.changeCount++
 	node.data = edit(node.data)
 	node.markSynced()
 }
@@ -189,6 +201,7 @@ func (m *FS) CorruptMatching(isMatch func(path string) bool, seed uint64) string
 	paths := slices.DeleteFunc(m.ListPaths(), func(path string) bool { return !isMatch(path) })
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.changeCount++
 	usedBytes := 0
 	for _, path := range paths {
 		usedBytes += len(m.files[path].data)

@@ -24,6 +24,9 @@ type undoRecord struct {
 	previous []byte
 }
 
+// zeros is shared by the undo records of appends, which replace nothing else.
+var zeros [64 << 10]byte
+
 func (n *inode) dropUnsyncedWrites() {
 	for _, record := range slices.Backward(n.undoLog) {
 		copy(n.data[record.offset:], record.previous)
@@ -108,12 +111,17 @@ func (f *file) WriteAt(buffer []byte, offset int64) (byteCount int, err error) {
 			return err
 		}
 		node, start, end := f.node, int(offset), int(offset)+len(buffer)
-		if growth := end - len(node.data); growth > 0 {
-			if err := f.owner.reserveBytes(int64(growth)); err != nil {
-				return err
-			}
-			node.data = append(node.data, make([]byte, growth)...)
+		growth := max(end-len(node.data), 0)
+		if err := f.owner.reserveBytes(int64(growth)); err != nil {
+			return err
 		}
+		if growth == len(buffer) && growth <= len(zeros) {
+			node.data = append(node.data, buffer...)
+			node.undoLog = append(node.undoLog, undoRecord{start, zeros[:growth]})
+			byteCount = growth
+			return nil
+		}
+		node.data = append(node.data, make([]byte, growth)...)
 		node.undoLog = append(node.undoLog, undoRecord{start, slices.Clone(node.data[start:end])})
 		byteCount = copy(node.data[start:], buffer)
 		return nil
@@ -130,6 +138,7 @@ func (f *file) Sync() error {
 	if errors.Is(err, ErrInjected) {
 		f.owner.mutex.Lock()
 		defer f.owner.mutex.Unlock()
+		f.owner.changeCount++
 		f.node.dropUnsyncedWrites()
 	}
 	return err

@@ -11,6 +11,7 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -24,7 +25,7 @@ const (
 	SectorBytes = 64
 )
 
-// FS implements storage.FS.
+// FS implements storage.FS. The paths of files must be absolute and clean.
 type FS struct {
 	mutex          sync.Mutex
 	files          map[string]*inode
@@ -33,6 +34,10 @@ type FS struct {
 	locks          map[string]bool
 	lastInode      uint64
 	capacityBytes  int64
+	// changeCount rises in every call that may change a file or a directory entry.
+	changeCount uint64
+	// sortedPaths has the keys of files, or is nil if they have changed since it was built.
+	sortedPaths []string
 	// processID increases when the process ends, which invalidates its files and locks.
 	processID      uint64
 	operationCount int
@@ -71,6 +76,7 @@ func (m *FS) SectorBytes() int { return SectorBytes }
 func (m *FS) runOperation(operation func() error) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.changeCount++
 	if err := m.injectFault(); err != nil {
 		return err
 	}
@@ -108,8 +114,9 @@ func (m *FS) LockDirectory(path string) (lock io.Closer, err error) {
 // ListDirectory implements storage.FS.
 func (m *FS) ListDirectory(path string) (names []string, err error) {
 	err = m.runOperation(func() error {
-		for _, filePath := range slices.Sorted(maps.Keys(m.files)) {
-			if filepath.Dir(filePath) == filepath.Clean(path) {
+		directory := filepath.Clean(path)
+		for _, filePath := range m.getSortedPaths() {
+			if isInDirectory(filePath, directory) {
 				names = append(names, filepath.Base(filePath))
 			}
 		}
@@ -118,15 +125,29 @@ func (m *FS) ListDirectory(path string) (names []string, err error) {
 	return names, err
 }
 
+// isInDirectory needs clean paths.
+func isInDirectory(filePath, directory string) bool {
+	return filePath[:max(strings.LastIndexByte(filePath, '/'), 1)] == directory
+}
+
+func (m *FS) getSortedPaths() []string {
+	if m.sortedPaths == nil {
+		m.sortedPaths = slices.AppendSeq(make([]string, 0, len(m.files)), maps.Keys(m.files))
+		slices.Sort(m.sortedPaths)
+	}
+	return m.sortedPaths
+}
+
 // SyncDirectory implements storage.FS. It leaves the updates of other directories unsynced.
 func (m *FS) SyncDirectory(path string) error {
 	return m.runOperation(func() error {
 		if err := m.allocateDescriptor(path); err != nil {
 			return err
 		}
+		directory := filepath.Clean(path)
 		var unsynced []entryChange
 		for _, change := range m.pendingEntries {
-			if filepath.Dir(cmp.Or(change.addedPath, change.removedPath)) == filepath.Clean(path) {
+			if isInDirectory(cmp.Or(change.addedPath, change.removedPath), directory) {
 				change.applyTo(m.durableFiles)
 			} else {
 				unsynced = append(unsynced, change)
@@ -222,5 +243,6 @@ func (m *FS) findInode(path string) (*inode, error) {
 
 func (m *FS) changeEntry(change entryChange) {
 	change.applyTo(m.files)
+	m.sortedPaths = nil
 	m.pendingEntries = append(m.pendingEntries, change)
 }

@@ -3,6 +3,7 @@ package memfs
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"slices"
 	"testing"
 
@@ -88,5 +89,32 @@ func TestCorruptChangesOnlyTheClone(t *testing.T) {
 	clone := disk.Clone(AsImage)
 	if clone.Corrupt(1) != "/a" || bytes.Equal(clone.files["/a"].data, fillBlock(2)) || !bytes.Equal(disk.files["/a"].data, fillBlock(2)) {
 		t.Fatal("expected a flipped bit in the clone and none in the original")
+	}
+}
+
+// The simulator compares a file again only after CountChanges has changed.
+func TestEveryChangeIsCountedAndListed(t *testing.T) {
+	for name, change := range map[string]func(*FS, storage.File){
+		"write":   func(_ *FS, opened storage.File) { _, _ = opened.WriteAt(fillBlock(3), BlockBytes) },
+		"sync":    func(_ *FS, opened storage.File) { _ = opened.Sync() },
+		"create":  func(disk *FS, _ storage.File) { _, _ = disk.OpenFile("/b", storage.ModeCreate) },
+		"rename":  func(disk *FS, _ storage.File) { _ = disk.Rename("/a", "/b") },
+		"crash":   func(disk *FS, _ storage.File) { disk.Crash(1) },
+		"lose":    func(disk *FS, _ storage.File) { disk.LoseFile("/a") },
+		"edit":    func(disk *FS, _ storage.File) { disk.EditFile("/a", func([]byte) []byte { return nil }) },
+		"corrupt": func(disk *FS, _ storage.File) { disk.Corrupt(1) },
+		"sectors": func(disk *FS, _ storage.File) { disk.CorruptChangedSectors(New(), "/", ZeroSector, 1) },
+	} {
+		disk, opened := createDisk(t)
+		disk.ListPaths()
+		changeCount := disk.CountChanges()
+		change(disk, opened)
+		if disk.CountChanges() == changeCount {
+			t.Errorf("%s: CountChanges is still %d", name, changeCount)
+		}
+		expected := slices.Sorted(maps.Keys(disk.files))
+		if !slices.Equal(disk.ListPaths(), expected) {
+			t.Errorf("%s: ListPaths returns %v, expected %v", name, disk.ListPaths(), expected)
+		}
 	}
 }

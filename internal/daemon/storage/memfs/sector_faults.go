@@ -2,9 +2,7 @@ package memfs
 
 import (
 	"bytes"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"strings"
 )
 
@@ -51,7 +49,8 @@ func (m *FS) CorruptChangedSectors(earlier *FS, pathPrefix string, fault SectorF
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	random := rand.New(rand.NewPCG(seed, 2))
-	for _, path := range slices.Sorted(maps.Keys(m.files)) {
+	m.changeCount++
+	for _, path := range m.getSortedPaths() {
 		if !strings.HasPrefix(path, pathPrefix) {
 			continue
 		}

@@ -36,6 +36,7 @@ func runCommand() error {
 	pflag.DurationVar(&config.Spread, "spread", config.Spread, "time within which the nodes turn slow")
 	pflag.DurationVar(&config.Noise, "noise", 0, "longest of the random pauses of every node")
 	pflag.Float64Var(&config.StallRate, "stall-rate", 0, "pauses of 50 to 800 ms per second in the whole cluster")
+	earlierFault := pflag.String("earlier-fault", "", "that of one more node: pause, which ends before the onset, or delay, of 25 ms")
 	nodeCount := pflag.Int("nodes", 0, "size of the cluster in onset-0-of-9; 0: nine")
 	pflag.BoolVar(&config.HasArchive, "archive", false, "use idempotency keys, in tiny files that are copied slowly")
 	pflag.BoolVar(&config.HasFixedVotes, "equal-votes", false, "turn reweighting off")
@@ -45,6 +46,10 @@ func runCommand() error {
 	isTracing := pflag.Bool("trace", false, "run only the first seed, and print its events from the onset")
 	pflag.Parse()
 	config.ProtocolVersion = protocol.Version(*version)
+	config.EarlierFault = sim.EarlierFault(*earlierFault)
+	if !slices.Contains([]sim.EarlierFault{"", sim.EarlierPause, sim.EarlierMildDelay}, config.EarlierFault) {
+		return fmt.Errorf("--earlier-fault is %q, expected pause or delay", *earlierFault)
+	}
 	if min(*seedCount, *workerCount, config.Seconds, config.ShardsPerNode) < 1 || config.RatePerNode <= 0 || min(config.Spread, config.Noise) < 0 {
 		return errors.New("--count, --workers, --seconds, --shards-per-node and --rate-per-node must be positive, and --spread and --noise not negative")
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/pprof"
 	"slices"
 	"time"
 
@@ -23,6 +24,7 @@ func main() {
 	trace := flag.Bool("trace", false, "run only the first seed and print its events")
 	hashes := flag.Bool("hashes", false, "print only each seed's trace hash, to compare two builds that must behave alike")
 	outages := flag.Bool("outages", false, "inject long faults beside a healthy quorum, and require progress while they last")
+	profilePath := flag.String("cpuprofile", "", "write a CPU profile of the seeds to this file, for pprof or go build -pgo")
 	flag.Parse()
 	if *workerCount < 1 || *maxFailures < 1 || flag.NArg() > 0 {
 		fmt.Fprintln(os.Stderr, "expected -workers and -max-failures of at least 1, and no positional arguments")
@@ -44,8 +46,12 @@ func main() {
 		}
 		output.Flush()
 	} else {
+		if *profilePath != "" {
+			startProfile(*profilePath)
+		}
 		startTime := time.Now()
 		summary := runSeeds(*firstSeed, *seedCount, *workerCount, *maxFailures)
+		pprof.StopCPUProfile()
 		if *hashes {
 			printTraceHashes(summary)
 		} else {
@@ -58,6 +64,17 @@ func main() {
 	}
 	if len(failures) > 0 {
 		os.Exit(1)
+	}
+}
+
+func startProfile(path string) {
+	file, err := os.Create(path)
+	if err == nil {
+		err = pprof.StartCPUProfile(file)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "start the profile of -cpuprofile:", err)
+		os.Exit(2)
 	}
 }
 

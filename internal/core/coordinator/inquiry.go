@@ -1,0 +1,62 @@
+package coordinator
+
+// A posting never times out by itself, since its payment may be decided. Its shard asks the coordinator instead.
+
+import (
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+)
+
+const (
+	// inquiryDelay is the interval between the rounds of inquiries. A posting is asked about once it has lasted for a whole one.
+	inquiryDelay = 500 * time.Millisecond
+	// maxInquiriesPerRound bounds the work of one tick. The rounds take turns among the postings.
+	maxInquiriesPerRound = 4 * maxResendsPerTick
+)
+
+type inquiries struct {
+	// endVersion is above the version of every posting that existed at startedAt, the time of the last round.
+	endVersion uint64
+	startedAt  time.Duration
+	// skippedCount is the number of old postings that the next round passes over, because the last one ended there.
+	skippedCount int
+}
+
+func (c *Coordinator[Request]) tickInquiries(nextVersion uint64) {
+	state, now := c.host.GetLedger(), c.host.GetNow()
+	if state.CountPendingPostings() == 0 || now-c.inquiries.startedAt < inquiryDelay && c.inquiries.endVersion != 0 {
+		return
+	}
+	last := c.inquiries
+	c.inquiries = inquiries{endVersion: nextVersion, startedAt: now}
+	oldCount, sentCount := 0, 0
+	for posting := range state.IteratePendingPostings {
+		if posting.Version >= last.endVersion {
+			continue
+		}
+		oldCount++
+		destination := c.host.FindShard(posting.CoordinatorHash)
+		if oldCount <= last.skippedCount || !c.canSend(destination) {
+			continue
+		}
+		c.node.value = posting.AttemptID.AppendTo(c.node.value[:0])
+		c.sendStep(Tag{Destination: destination, ID: posting.AttemptID, keyHash: posting.GetKeyHash(), purpose: purposeInquire}, command.Inquire, nil)
+		sentCount++
+		if sentCount == maxInquiriesPerRound {
+			c.inquiries.skippedCount = oldCount
+			return
+		}
+	}
+}
+
+// completeInquiry aborts the posting after a rejection, which says that its attempt has ended and has no decision.
+func (c *Coordinator[Request]) completeInquiry(result *StepResult) {
+	if result.status != command.StatusRejected {
+		return
+	}
+	posting := c.host.GetLedger().FindPendingPosting(result.ID, result.keyHash)
+	if posting != nil {
+		c.sendAbort(posting.AttemptID, posting.Version, posting.GetKey())
+	}
+}

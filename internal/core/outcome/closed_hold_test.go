@@ -1,0 +1,65 @@
+package outcome_test
+
+import (
+	"testing"
+
+	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/outcome"
+	"bunting.example/wqkv/internal/core/stateformat"
+	"bunting.example/wqkv/internal/testsupport/kvtest"
+)
+
+func (c *timedCluster) expectWriteState(write command.Command, expected command.WriteState) {
+	c.T.Helper()
+	resolve := new(write.BuildLookup()).GetLookup().BuildResolve(write.Key)
+	answer, _ := c.Shards[0].GetPayments().FindWriteState(&resolve, c.Shards[0].CheckWrite(resolve))
+	if answer.State != expected {
+		c.T.Fatalf("the Lookup has the state %v, expected %v", answer.State, expected)
+	}
+}
+
+func TestLookupOfHoldWithoutItsClosingIsExpired(t *testing.T) {
+	kvtest.RunWithEachIdentity(t, func(t *testing.T, identify func(command.Command) command.Command) {
+		c := newTimedCluster(t)
+		deposit := identify(kvtest.BuildAdd("a", 1))
+		hold := identify(kvtest.BuildTransfer("a", "b", 1, 5000))
+		c.ExpectOutcome(deposit, "applied")
+		c.ExpectOutcome(hold, "applied")
+		// The outcome of the hold is retained at once, and that of its Capture only after the credit.
+		c.Execute(kvtest.DeriveCommand(command.Capture, hold, 0))
+		c.archiveTail()
+		c.DeliverTransfers()
+		c.archiveTail()
+		c.expectWriteState(hold, command.StateCaptured)
+
+		c.dropFile(c.listFiles()[0])
+		c.expectWriteState(hold, command.StateExpired)
+		c.expectWriteState(deposit, command.StateApplied)
+		c.ExpectOutcome(hold, "applied")
+	})
+}
+
+func TestOutcomeOfHoldHasNoMarkInFormatVersion4(t *testing.T) {
+	c := newTimedCluster(t)
+	hold := kvtest.WithKey("order", kvtest.BuildTransfer("a", "b", 1, 5000))
+	c.ExpectOutcome(hold, "applied")
+	c.ExpectOutcome(kvtest.DeriveCommand(command.Void, hold, 0), "applied")
+	view := c.Shards[0].OpenView()
+	defer view.Release()
+	outcomeCount := 0
+	for record := range view.IterateRecords {
+		reader := codec.NewReader(record.OmitArchiveTime().Encoded)
+		if stateformat.RecordKind(reader.Byte()) != stateformat.OutcomeRecord {
+			continue
+		}
+		outcomeCount++
+		first := outcome.ReadRecord(stateformat.OutcomeRecord, &reader).First
+		if first.IsHold {
+			t.Errorf("the record %+v has IsHold, which commit ef65440 would read as a rejection", first)
+		}
+	}
+	if outcomeCount < 2 {
+		t.Fatalf("the backup has %d outcomes, expected those of the hold and its Void", outcomeCount)
+	}
+}

@@ -1,0 +1,173 @@
+package quorum
+
+// An exhaustive model of one shard in which a minority restarts, is imaged, and returns from its images, while any
+// members are silent. Quorums are judged by Voters.HasQuorum. The other members never restart, which admits the most quorums.
+// The model can also count a shutdown record, the design that journal/k16-reboot-beside-dead-voters.md rejects.
+
+import (
+	"fmt"
+	"math/bits"
+	"os"
+	"slices"
+	"testing"
+)
+
+const (
+	maxModelMembers = 6
+	maxModelCommits = 3
+	// The members below restartingCount are the minority.
+	restartingCount = 2
+)
+
+type modelDisk struct {
+	// commitCount is the length of the member's log.
+	commitCount  uint8
+	isRecovering bool
+	// witnesses is nonzero if the process started on a shutdown record. It counts as verified in quorums that include them.
+	witnesses Set
+	// isOld is true from a rollback until the recovery. supersededAt is then the commit of a later lineage's recovery entry, or 0.
+	isOld        bool
+	supersededAt uint8
+}
+
+type modelState struct {
+	disks       [maxModelMembers]modelDisk
+	images      [restartingCount]modelDisk
+	commitCount uint8
+}
+
+type restartModel struct {
+	voters                      Voters
+	hasShutdownRecord, hasTrust bool
+	// histories has the steps that first reached each state.
+	histories map[modelState][]string
+	queue     []modelState
+}
+
+// findLoss returns a shortest history after which a quorum lacks a committed write, or nil.
+func (m *restartModel) findLoss() []string {
+	m.histories = map[modelState][]string{{}: nil}
+	m.queue = []modelState{{}}
+	for ; len(m.queue) > 0; m.queue = m.queue[1:] {
+		state := m.queue[0]
+		for index := range restartingCount {
+			m.addRestarts(state, index)
+		}
+		for members := range Set(1) << len(m.voters.Nodes) {
+			replies, logLength, areDisksCurrent := state.collectReplies(members)
+			if m.voters.HasQuorum(Read, replies) && logLength < state.commitCount {
+				return append(slices.Clone(m.histories[state]), fmt.Sprintf("%06b read without the last write", members))
+			}
+			if m.voters.HasQuorum(Write, replies) {
+				m.addCommits(state, members, "commit")
+				continue
+			}
+			replies.Trusted = members
+			if m.hasTrust && areDisksCurrent && m.voters.HasQuorum(Write, replies) {
+				m.addCommits(state, members, "commit after a true trust command")
+			}
+		}
+	}
+	return nil
+}
+
+func (s *modelState) collectReplies(members Set) (replies Replies, logLength uint8, areDisksCurrent bool) {
+	replies.Silent = ^members
+	areDisksCurrent = true
+	for index, disk := range s.disks {
+		if members.Has(index) {
+			logLength = max(logLength, disk.commitCount)
+			areDisksCurrent = areDisksCurrent && !disk.isOld
+		}
+	}
+	for index, disk := range s.disks {
+		isSuperseded := disk.supersededAt != 0 && disk.supersededAt <= logLength
+		switch {
+		case !members.Has(index):
+		case !disk.isRecovering:
+			replies.Add(index, 0)
+		case disk.witnesses != 0 && disk.witnesses&^members == 0 && !isSuperseded:
+			replies.Add(index, Recovering|Verified)
+		default:
+			replies.Add(index, Recovering)
+		}
+	}
+	return replies, logLength, areDisksCurrent
+}
+
+func (m *restartModel) addState(previous, next modelState, format string, arguments ...any) {
+	if _, ok := m.histories[next]; !ok {
+		m.histories[next] = append(slices.Clone(m.histories[previous]), fmt.Sprintf(format, arguments...))
+		m.queue = append(m.queue, next)
+	}
+}
+
+func (m *restartModel) addRestarts(state modelState, index int) {
+	if state.images[index].isRecovering {
+		next := state
+		next.disks[index] = state.images[index]
+		next.disks[index].isOld = true
+		m.addState(state, next, "member %d returns from its image", index)
+		return
+	}
+	for witnesses := range Set(1) << len(m.voters.Nodes) {
+		isRecord := m.hasShutdownRecord && !witnesses.Has(index) && bits.OnesCount32(uint32(witnesses)) == restartingCount
+		if witnesses == 0 || isRecord {
+			next := state
+			next.disks[index].isRecovering = true
+			next.disks[index].witnesses = witnesses
+			next.images[index] = next.disks[index]
+			m.addState(state, next, "member %d stops with the witnesses %06b, is imaged and reboots", index, witnesses)
+		}
+	}
+}
+
+// addCommits commits one write on members, with the recovery entries of any of them.
+func (m *restartModel) addCommits(state modelState, members Set, step string) {
+	if state.commitCount == maxModelCommits {
+		return
+	}
+	for recovered := range Set(1) << restartingCount {
+		next := state
+		next.commitCount++
+		for index := range next.disks {
+			if !members.Has(index) {
+				continue
+			}
+			next.disks[index].commitCount = next.commitCount
+			if recovered.Has(index) && next.disks[index].isRecovering {
+				next.disks[index] = modelDisk{commitCount: next.commitCount}
+				if next.images[index].supersededAt == 0 {
+					next.images[index].supersededAt = next.commitCount
+				}
+			}
+		}
+		m.addState(state, next, "%06b %s, and %02b recover", members, step, recovered)
+	}
+}
+
+func TestOldDisksHideNoWriteUnlessAShutdownRecordMeetsTrust(t *testing.T) {
+	tables := [][]int{{1, 1, 1, 1, 1}}
+	if os.Getenv("WQKV_LARGE_MODEL") != "" { // 3 minutes
+		tables = append(tables, []int{2, 1, 1, 1, 1, 1}, []int{1, 1, 2, 1, 1, 1})
+	}
+	for _, votes := range tables {
+		var table Table
+		for index, memberVotes := range votes {
+			table.Members = append(table.Members, Member{Node: NodeID(index + 1), Votes: memberVotes})
+		}
+		table.WriteThreshold = table.SumVotes()/2 + 1
+		table.ReadThreshold = table.WriteThreshold
+		for _, model := range []restartModel{{hasTrust: true}, {hasShutdownRecord: true}, {hasShutdownRecord: true, hasTrust: true}} {
+			t.Run(fmt.Sprintf("votes %v, record %t, trust %t", votes, model.hasShutdownRecord, model.hasTrust), func(t *testing.T) {
+				t.Parallel()
+				model.voters = NewVoters(table)
+				loss := model.findLoss()
+				t.Logf("%d states; loss: %q", len(model.histories), loss)
+				if expectsLoss := model.hasShutdownRecord && model.hasTrust; (loss != nil) != expectsLoss {
+					t.Errorf("the history with a loss is %q, expected one: %t", loss, expectsLoss)
+				}
+			})
+		}
+	}
+}

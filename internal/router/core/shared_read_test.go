@@ -1,0 +1,178 @@
+package core
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+)
+
+// slowReadFixture has replicas that answer pings at once, and reads after readLatency. A result's version is the read's arrival time.
+type slowReadFixture struct {
+	*fixture
+	readLatency time.Duration
+}
+
+type testRead struct {
+	handle    Handle
+	startedAt time.Duration
+	endedAt   time.Duration
+	result    *command.Result
+}
+
+func newSlowReadFixture(t *testing.T, readLatency time.Duration) *slowReadFixture {
+	f := &slowReadFixture{newFixture(t), readLatency}
+	for _, link := range f.links {
+		link.answer = func(request *command.SessionRequest) *command.Result {
+			return &command.Result{Version: uint64(f.now), Value: command.PeekKey(request.Body)}
+		}
+		link.drawLatency = func(request *command.SessionRequest, _ *command.Result) time.Duration {
+			if request.Flags&command.SessionPing != 0 {
+				return time.Millisecond
+			}
+			return f.readLatency
+		}
+	}
+	return f
+}
+
+func (f *slowReadFixture) startRead(key string, options Options) *testRead {
+	read := &testRead{startedAt: f.now}
+	read.handle = f.core.Submit(testShard, &command.Command{Kind: command.Get, Key: []byte(key)}, options, f.now, func(result *command.Result) {
+		if read.result != nil {
+			f.t.Errorf("the callback of a read of %s ran twice", key)
+		}
+		read.result, read.endedAt = new(*result), f.now
+	})
+	return read
+}
+
+// startPopularReads starts 10,000 reads per second of the key "popular".
+func (f *slowReadFixture) startPopularReads(duration time.Duration) (reads []*testRead) {
+	for range duration / stepDuration {
+		reads = append(reads, f.startRead("popular", Options{Timeout: 5 * time.Second}))
+		f.runFor(stepDuration)
+	}
+	return reads
+}
+
+// startSharingReads returns a delayed read of the key "popular", and two reads that share its request.
+func (f *slowReadFixture) startSharingReads(senderTimeout time.Duration) (sender *testRead, sharers []*testRead) {
+	f.startPopularReads(2 * minLateReads * stepDuration)
+	f.runFor(lateReadAge + TickInterval)
+	sender = f.startRead("popular", Options{Timeout: senderTimeout})
+	return sender, f.startPopularReads(2 * stepDuration)
+}
+
+func (f *slowReadFixture) expectCurrentAnswers(key string, reads ...*testRead) {
+	f.t.Helper()
+	for f.core.CountInFlight() > 0 {
+		f.runFor(time.Millisecond)
+	}
+	for _, read := range reads {
+		if result := read.result; result.Status != command.StatusOK || string(result.Value) != key || time.Duration(result.Version) < read.startedAt {
+			f.t.Fatalf("a read that started at %v gave %s (%s) with the value %q from %v; expected %q from no earlier",
+				read.startedAt, result.Status, result.Message, result.Value, time.Duration(result.Version), key)
+		}
+	}
+	if lateKeys := f.core.partitions[testShard].getRoute(f.clusterMap, testShard).lateKeys; lateKeys != nil {
+		f.t.Fatalf("%d keys are late after the last read; expected none", len(lateKeys))
+	}
+}
+
+func TestLateReadsOfOneKeyShareRequestsThatFollowTheirStart(t *testing.T) {
+	const readLatency = 800 * time.Millisecond
+	f := newSlowReadFixture(t, readLatency)
+	reads := f.startPopularReads(2 * time.Second)
+	f.expectCurrentAnswers("popular", reads...)
+	for _, read := range reads {
+		if latency := read.endedAt - read.startedAt; latency > readLatency+maxSharingDelay+2*TickInterval {
+			t.Fatalf("a read took %v; expected at most %v more than %v", latency, maxSharingDelay, readLatency)
+		}
+	}
+	if count := f.countRequests(); count > len(reads)/4 {
+		t.Errorf("%d reads took %d requests; expected at most a quarter as many", len(reads), count)
+	}
+}
+
+func TestTimelyReadsShareNoRequest(t *testing.T) {
+	f := newSlowReadFixture(t, time.Millisecond)
+	reads := f.startPopularReads(3 * lateReadAge)
+	f.expectCurrentAnswers("popular", reads...)
+	if count := f.countRequests(); count != len(reads) {
+		t.Errorf("%d reads took %d requests; expected as many", len(reads), count)
+	}
+}
+
+func TestLateKeyDelaysNoOtherKeyOrCaller(t *testing.T) {
+	f := newSlowReadFixture(t, time.Second)
+	f.startSharingReads(5 * time.Second)
+	otherKey, otherCaller := f.startRead("other", Options{Timeout: 5 * time.Second}), f.startRead("popular", Options{Caller: 1, Timeout: 5 * time.Second})
+	f.expectCurrentAnswers("other", otherKey)
+	f.expectCurrentAnswers("popular", otherCaller)
+	for _, read := range []*testRead{otherKey, otherCaller} {
+		if delay := time.Duration(read.result.Version) - read.startedAt; delay > 0 {
+			t.Errorf("the read of %s was sent after %v; expected at once", read.result.Value, delay)
+		}
+	}
+}
+
+func TestSharersOutliveTheirSender(t *testing.T) {
+	for name, endSender := range map[string]func(*slowReadFixture, *testRead){
+		"abort before the send": func(f *slowReadFixture, sender *testRead) { f.core.Abort(sender.handle, "canceled") },
+		"abort after the send": func(f *slowReadFixture, sender *testRead) {
+			f.runFor(2 * maxSharingDelay)
+			f.core.Abort(sender.handle, "canceled")
+		},
+		"timeout": func(*slowReadFixture, *testRead) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newSlowReadFixture(t, time.Second)
+			sender, sharers := f.startSharingReads(200 * time.Millisecond)
+			endSender(f, sender)
+			f.expectCurrentAnswers("popular", sharers...)
+			if sender.result.Status != command.StatusUnavailable || sharers[0].result.Version != sharers[1].result.Version {
+				t.Errorf("the sender gave %s, and the sharers the versions %d and %d; expected unavailable and one answer",
+					sender.result.Status, sharers[0].result.Version, sharers[1].result.Version)
+			}
+		})
+	}
+}
+
+func TestSharerEndsAtItsOwnDeadline(t *testing.T) {
+	const timeout = 200 * time.Millisecond
+	f := newSlowReadFixture(t, time.Second)
+	sender, sharers := f.startSharingReads(5 * time.Second)
+	expiring := f.startRead("popular", Options{Timeout: timeout})
+	f.expectCurrentAnswers("popular", append(sharers, sender)...)
+	if result := expiring.result; result.Refusal != command.RefusalTimeout || expiring.endedAt-expiring.startedAt > timeout || strings.Contains(result.Message, " 0 attempts") {
+		t.Errorf("the read gave %q after %v; expected a timeout with the sender's attempts within %v", result.Message, expiring.endedAt-expiring.startedAt, timeout)
+	}
+}
+
+func TestSharersGetTheRefusalOfTheirRequest(t *testing.T) {
+	f := newSlowReadFixture(t, time.Second)
+	sender, sharers := f.startSharingReads(5 * time.Second)
+	f.readLatency = time.Millisecond
+	for _, link := range f.links {
+		link.answer = answerWith(command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalRestoring, Message: "restoring"})
+	}
+	f.runFor(2 * maxSharingDelay)
+	for _, read := range append(sharers, sender) {
+		if read.result == nil || read.result.Refusal != command.RefusalRestoring {
+			t.Errorf("a read gave %+v; expected the refusal for a restore", read.result)
+		}
+	}
+}
+
+func TestCloseEndsSharers(t *testing.T) {
+	f := newSlowReadFixture(t, time.Second)
+	sender, sharers := f.startSharingReads(5 * time.Second)
+	f.core.Close()
+	for _, read := range append(sharers, sender) {
+		if read.result == nil || read.result.Status != command.StatusUnavailable {
+			t.Errorf("a read gave %+v; expected unavailable", read.result)
+		}
+	}
+}

@@ -1,0 +1,491 @@
+# Journal
+
+The journal records why wqkv is built as it is. Each entry covers one design decision or one bug: the problem, the options that were tried with their measurements, the wrong guesses, and the choice.
+
+An entry describes the code at the time when it was written, so its names and figures can be outdated. The [manual](../README.md) describes the present product, and [Performance](../docs/performance.md) has the current figures.
+
+## Read these first
+
+1. [replicated-log](replicated-log.md): Why weighted voting runs on one log for each shard.
+2. [six-replicas](six-replicas.md): When weights gain anything, and so why the default is six replicas.
+3. [no-leases](no-leases.md): How any replica answers a read safely, with no clock.
+4. [mechanisms](mechanisms.md): What votes, leader moves and hedging each contribute against a slow node.
+5. [health](health.md): How a slow node is detected.
+6. [slow-onset](slow-onset.md): The hardest case of reweighting, in which most members turn slow at once.
+7. [one-old-disk](one-old-disk.md): The stale read that shaped the rules of recovery.
+8. [event-loop](event-loop.md): The roofline of an operation, and the steps toward it.
+9. [admission](admission.md): How a collapse under overload was ended.
+10. [payments-with-legs](payments-with-legs.md): How a payment commits on several shards.
+11. [archive-files](archive-files.md): How idempotency keys are kept forever in bounded memory.
+12. [simulator](simulator.md): How all of this is tested, and what the tests have found.
+
+## Conventions
+
+- An ID such as K16 names a bug. Its line in this index gives the symptom. Most are fixed, and [Known issues](../docs/known-issues.md) lists those that are still open.
+- *Reverted* marks an entry whose code [was not kept](reverted-speed-work.md). The commits that such an entry cites, or a section named "Reverted additions", are not in the repository. *Superseded* marks an entry whose design a later one has replaced.
+- The four earlier releases are the commits `2b31e5e`, `8f30b3f`, `6a4e5e2` and `ef65440`, with protocol versions 1 to 4.
+- A new entry gets one line in its subject below.
+
+## Subjects
+
+- [Consensus, votes and elections](#consensus-votes-and-elections)
+- [Health, planning and placement](#health-planning-and-placement)
+- [Recovery and old disks](#recovery-and-old-disks)
+- [Storage and the state machine](#storage-and-the-state-machine)
+- [Identities, retention and clocks](#identities-retention-and-clocks)
+- [Payments](#payments)
+- [The archive and history](#the-archive-and-history)
+- [Backup and restore](#backup-and-restore)
+- [Import](#import)
+- [Routing and the Go client](#routing-and-the-go-client)
+- [The API, gateways and examples](#the-api-gateways-and-examples)
+- [Overload](#overload)
+- [CPU time and latency](#cpu-time-and-latency)
+- [Membership, upgrades and operation](#membership-upgrades-and-operation)
+- [Security](#security)
+- [The structure of the code](#the-structure-of-the-code)
+- [Tests and the simulator](#tests-and-the-simulator)
+- [Independent checks and reviews](#independent-checks-and-reviews)
+- [Benchmark runs](#benchmark-runs)
+
+## Consensus, votes and elections
+
+- [replicated-log](replicated-log.md): Why each shard has one log with weighted quorums, instead of Paxos for each key.
+- [six-replicas](six-replicas.md): Which number of replicas lets weights gain anything.
+- [no-leases](no-leases.md): Why a read gathers votes and uses no lease.
+- [mechanisms](mechanisms.md): What moving votes, moving leaders, moving replicas and hedging each gain alone.
+- [takeover](takeover.md): How a stalled leader is replaced in milliseconds.
+- [slow-onset](slow-onset.md): How an election and a vote change share one slow round trip when most members turn slow.
+- [slow-quorums](slow-quorums.md): The first design for the onset of a slow majority. *(reverted)*
+- [minority-read-quorums](minority-read-quorums.md): Why R must exceed the votes of any minority.
+- [split-vote-after-outage](split-vote-after-outage.md): Why a shard had no leader for seconds after all its members were back.
+- [hot-key](hot-key.md): How one key takes 5,000 writes a second while its votes keep changing.
+- [resource-limits](resource-limits.md): How a node at its memory or disk limit takes part, and how a replica catches up in bounded memory.
+
+Bugs:
+
+- [K22](k22-capacity-behind-cut-link.md): Writes were refused although a write quorum had room.
+- [K24](k24-catch-up-under-writes.md): A state copy stops all writes, and a distant replica never catches up.
+- [K25](k25-leader-accepts-no-connections.md): A leader that could not accept connections kept its shards.
+- [K65](k65-stalled-flush-in-timeouts.md): The age of a stalled flush entered the timeouts.
+- [K66](k66-writes-across-cut-zones.md): Writes failed across a cut between two zones.
+- [K69](k69-endless-state-copies.md): A state copy never ends.
+- [K73](k73-stale-hub.md): No leader was elected if the only well-connected member was behind.
+- [K124](k124-scan-waits-for-background-entry.md): A Scan waited for entries that change no key.
+- [K137](k137-slow-majority.md): Operations time out when most members of a shard turn slow.
+- [K141](k141-removal-notice-to-self.md): A removed leader sent its removal notice to itself.
+- [K174](k174-limited-leader-without-successor.md): A limited leader without a successor accepted new data.
+- [K203](k203-simulated-shard-stays-in-recovery.md): A member that was removed and added again refused every state copy.
+
+## Health, planning and placement
+
+- [health](health.md): How a node is judged slow, with no false verdict for noise or distance.
+- [tail-health](tail-health.md): How a node is judged by its stalls when its usual latency is good.
+- [excused-lateness](excused-lateness.md): How a busy node is told from a stalled one.
+- [planner](planner.md): How each leader plans its votes, its successor and its replicas.
+- [damping](damping.md): Why one damper replaced five mechanisms against flapping.
+- [placement](placement.md): How replicas are spread over cells, zones and machines.
+- [load-placement](load-placement.md): When leaderships move because of load.
+- [concentrated-leaders-on-machines](concentrated-leaders-on-machines.md): Whether leading only from strong nodes lowers the tail on real machines.
+- [starved-nodes](starved-nodes.md): How a node is detected whose host withholds CPU time.
+- [mostly-down-nodes](mostly-down-nodes.md): When a node that keeps reconnecting loses its replicas.
+- [gray-failure](gray-failure.md): What gray failures and failovers did on real processes.
+- [gray-failure-rows](gray-failure-rows.md): Lost packets, false verdicts under overload, and a majority of slow disks. *(reverted)*
+
+Bugs:
+
+- [K27](k27-silent-wait-for-room.md): A drain that lacked room waited silently.
+- [K28](k28-replica-limit.md): `node remove` exceeded the limit of replicas per node.
+- [K92](k92-machine-labels-across-zones.md): `node remove` deadlocked if a machine label occurred in several zones.
+- [K93](k93-dead-node-of-another-cell.md): `node add` never ended beside a dead node of another cell.
+- [K96](k96-reweight-dropped-a-member.md): `shard reweight` dropped an omitted member, which was never rebuilt.
+- [K126](k126-replace-waits-for-suppression.md): `node replace` waited on suppressed changes.
+- [K200](k200-verdict-flipped-without-a-frame.md): A silent peer flipped between down and healthy.
+- [K217](k217-node-add-waited-after-restart.md): After a restart, `node add` waited for minutes without a reason.
+
+## Recovery and old disks
+
+- [trust](trust.md): Which assumptions the system makes, and how each is defended.
+- [one-old-disk](one-old-disk.md): How one restored disk image caused a stale read, and what prevents it.
+- [node-admission](node-admission.md): Why an empty or copied directory waits for an operator.
+- [observed-voter-in-reduced-table](observed-voter-in-reduced-table.md): How an observed voter completed a quorum in a table with few votes.
+- [unflushed-removal](unflushed-removal.md): How an unflushed removal verified a disk.
+- [deaths-after-restarts](deaths-after-restarts.md): Whether an outage after restarts and two deaths was a bug.
+- [power-loss](power-loss.md): Whether acknowledged writes survive real power losses.
+
+Bugs:
+
+- [K2](k2-old-disks.md): Rolled-back disks lost acknowledged writes.
+- [K3](k3-second-process.md): A second process under one name split every shard.
+- [K16](k16-reboot-beside-dead-voters.md): Shards waited for dead voters after a reboot.
+- [K63](k63-false-disk-rollback.md): A restarted node reported a rollback of an intact disk.
+- [K74](k74-short-recovery-timeout.md): A recovery timeout below 400 ms never ended.
+- [K121](k121-damaged-copies.md): `clear-lost-state` accepted copies that the nodes knew to be damaged.
+- [K125](k125-slow-voter-prolongs-restart.md): One slow disk prolonged the outage after a restart.
+- [K127](k127-power-loss-with-all-voters-up.md): Shards stopped after a power loss although every voter had returned.
+- [K128](k128-trusted-disk-returns.md): An old disk lost writes after a truthful `trust-disks`.
+- [K151](k151-failed-disk-after-power-loss.md): A failed disk stopped all shards after a power loss.
+- [K153](k153-failed-clear-started-some-shards.md): A failed `clear-lost-state --all` started some shards, and the runbook then lost their writes.
+- [K159](k159-accepted-damage-served-nothing.md): `--accept-damage` exited with 0, and nothing served.
+- [K163](k163-recovery-of-many-shards.md): Thousands of shards did not start on few CPUs.
+- [K164](k164-started-copies-stopped-cluster.md): Started copies of the data directories stopped the running cluster.
+- [K166](k166-zeroed-log-tail.md): `clear-lost-state` accepted copies whose log had lost its tail.
+- [K189](k189-start-before-mount.md): A start on empty mount points marks the intact disks as rolled back.
+- [K196](k196-clear-ignored-unheard-witness.md): `clear-lost-state --all` proceeded although a witness was unheard.
+- [K197](k197-refused-copy-erased-marker.md): The start of a refused copy erased the flush marker's evidence.
+- [K198](k198-zero-check-off-after-upgrade.md): The check for a zeroed tail was off after an upgrade.
+- [K199](k199-repaired-segment-was-recycled.md): A repaired segment was recycled with its zero block.
+- [K204](k204-observed-voter-recovered-early.md): An observed voter recovered without the entries that supersede two processes.
+- [K205](k205-trusted-observed-voter.md): Two old disks hide writes beside a trusted voter that was stalled.
+- [K218](k218-suggested-command-lacked-a-flag.md): Three messages suggested `trust-disks` without `--rebooted`.
+
+## Storage and the state machine
+
+- [storage](storage.md): Why the disk has a segmented log and not Pebble.
+- [log-sector-checksums](log-sector-checksums.md): How a corrupt last batch is told from a torn one.
+- [missing-files](missing-files.md): What a node does when its files vanish or a write fails for a moment.
+- [state-machine](state-machine.md): How keys and outcomes are laid out in memory.
+- [memory-and-disk-bounds](memory-and-disk-bounds.md): What can grow, and which limit counts it.
+- [disk-limit-and-forecast](disk-limit-and-forecast.md): What happens as disks fill, and how the days left are forecast.
+- [idle-shards](idle-shards.md): How idle shards are made to cost nothing.
+- [shard-count](shard-count.md): Why the replicas per node are limited.
+
+Bugs:
+
+- [K13](k13-damaged-and-volatile-files.md): Acknowledged writes in files that a restart would not find.
+- [K81](k81-replay-memory.md): With many shards, nodes ran out of memory at every restart.
+- [K82](k82-disk-limit.md): At the disk limit, deletes filled the disk or freed nothing.
+- [K86](k86-batch-during-stall.md): A long disk stall ended in a permanent flush failure.
+- [K91](k91-truncated-manifest.md): A manifest truncated to its valid slot failed the node.
+- [K109](k109-oversized-checkpoints.md): A limited node checkpointed the same shards without end.
+- [K138](k138-tombstones-after-upgrade.md): Deletes raise memory after an upgrade.
+- [K139](k139-idle-flushes.md): A few entries keep a node with a small log flushing.
+- [K188](k188-truncated-segment-was-recycled.md): The repair of a truncated log segment kept the short file.
+
+## Identities, retention and clocks
+
+- [resolve](resolve.md): How a caller settles a write whose outcome is unknown.
+- [resolve-with-the-write](resolve-with-the-write.md): Why `Resolve` takes the original write.
+- [idempotency-keys](idempotency-keys.md): How idempotency keys were first stored.
+- [identity-timestamps](identity-timestamps.md): Why every identity has a timestamp, so that a late resend is refused.
+- [changing-retentions](changing-retentions.md): How a retention changes without applying a resend again.
+- [clock-jumps](clock-jumps.md): How writes continue after all clocks jump forward and back.
+- [shard-clock](shard-clock.md): How a shard's clock keeps running across changes of leader.
+- [hold-expires-at](hold-expires-at.md): Why each hold has an absolute deadline.
+
+Bugs:
+
+- [K6](k6-closing-of-forgotten-hold.md): A repeated closing denied a payment that was made.
+- [K7](k7-resolve-with-destination-key.md): `Resolve` with a transfer's `to` key answers `canceled`.
+- [K15](k15-chosen-hash-collisions.md): Chosen collisions gave another write's outcome.
+- [K17](k17-long-clock-jump.md): A long jump of all clocks refused all writes.
+- [K47](k47-closing-after-timeout.md): A closing was judged by an old reading of the clock.
+- [K48](k48-outage-not-counted.md): An outage of a majority did not count toward a hold's timeout. *(superseded)*
+- [K49](k49-hold-forgotten-before-closing.md): A hold was forgotten before its closing.
+- [K59](k59-old-frames-set-time-back.md): Frames from before a pause set the cluster's time back.
+- [K62](k62-default-minimum-in-fingerprint.md): An `Add` with and without `min_balance: 0` had one fingerprint.
+- [K88](k88-expiry-with-dead-peers.md): Outcomes never expired with half of a cell dead.
+- [K112](k112-resolve-after-clock-correction.md): `Resolve` canceled an applied write after the clocks were corrected.
+- [K149](k149-map-change-with-wrong-clock.md): A node with a wrong clock could not change the cluster map.
+- [K154](k154-minority-sets-time.md): A minority of slow clocks set the cluster's time.
+- [K156](k156-backup-revived-overdue-hold.md): A backup revived an overdue hold. *(superseded)*
+- [K192](k192-inherited-bound.md): Old bounds on a shard's clock timed holds wrongly.
+- [K193](k193-hold-from-before-upgrade.md): A hold from before an upgrade was captured late. *(superseded)*
+- [K194](k194-skew-blocks-salvage.md): A small skew can block a backup after a power loss. *(superseded)*
+- [K207](k207-backup-lengthened-holds.md): A backup lengthened holds after two fast clocks of three. *(superseded)*
+- [K214](k214-cut-off-node-counted-suspension.md): A cut-off node counted the anchor's suspension, and expired holds early.
+- [K215](k215-future-hold-reported-missing.md): A captured hold with a request ID from the future was reported as never opened.
+- [K221](k221-closing-at-expiry.md): A repeated closing denied a paid hold at the expiry of its record.
+- [K223](k223-slow-network-confirms-no-bound.md): Holds expire late after a crash on a slow network. *(superseded)*
+
+## Payments
+
+- [transfers](transfers.md): How money moves between two shards, and how holds work.
+- [payments-with-legs](payments-with-legs.md): How a payment with several legs commits, and how accounts enforce rules.
+- [accounts-in-the-interfaces](accounts-in-the-interfaces.md): How accounts and legs appear in the API, imports and sums.
+- [link-rollback](link-rollback.md): How two shards detect that one has lost transfers.
+- [transfer-speed](transfer-speed.md): What limits the rate of transfers.
+- [apply-cost](apply-cost.md): What a transfer costs its six replicas, and what lowered that.
+- [credit-channel](credit-channel.md): Why credits travel in the frames of peers.
+- [sparse-connections](sparse-connections.md): Why the router's own messages saturated 300 machines under transfers.
+
+Bugs:
+
+- [K4](k4-second-rollback.md): A second rollback credited a transfer twice.
+- [K4](k4-written-off-transfers-were-forgotten.md): The list of transfers in doubt existed only in one command's output.
+- [K21](k21-overloaded-transfers.md): Overloaded transfers to one account timed out.
+- [K45](k45-fee-recipe.md): The fee recipe paid the merchant without the fee.
+- [K67](k67-credit-in-partial-partition.md): A transfer stayed in transit during a partial partition.
+- [K80](k80-sparse-links.md): Settled transfers left memory that was quadratic in the shard count.
+- [K102](k102-debits-to-silent-destination.md): Transfers were debited long after their destination fell silent.
+- [K117](k117-reset-links-memory.md): `recover reset-links` allocated every possible link.
+
+## The archive and history
+
+- [archive-files](archive-files.md): The format of the archive's files, and how they are merged.
+- [archive-state](archive-state.md): What every replica applies: the tail, checks and expiry.
+- [archive-replication](archive-replication.md): How archive files reach the replicas.
+- [archive-checks](archive-checks.md): How a leader checks a write against the files.
+- [archive-benchmarks](archive-benchmarks.md): How fast the archive is, and why it reads in batches.
+- [archive-backups](archive-backups.md): How backups and restores include the archive.
+- [history-records](history-records.md): Where the records of changes come from, and when they expire.
+- [history-files](history-files.md): How history is stored in files.
+- [history-statements](history-statements.md): How a key's statement and a write's state are read.
+- [history-feed](history-feed.md): How consumers get every change in order without delaying writes.
+- [history-at-speed](history-at-speed.md): What history cost in its first runs on a quiet machine.
+
+## Backup and restore
+
+- [backup](backup.md): How a restore keeps old versions and request IDs from acting on new data.
+- [snapshot](snapshot.md): How a backup under load is made to add up, with no trust in clocks.
+
+Bugs:
+
+- [K5](k5-request-ids-around-a-restore.md): Request IDs around a restore.
+- [K11](k11-transfers-in-doubt-restored-as-applied.md): After a restore without a snapshot, rejected transfers resolved as applied.
+- [K12](k12-snapshot-pause-too-short.md): Distance alone lowered a snapshot to `transfers`.
+- [K37](k37-exports-blocked-backups.md): Eight stalled exports blocked every backup.
+- [K46](k46-duplicated-proofs.md): A snapshot duplicated transfers at a part boundary.
+- [K50](k50-salvage-omitted-acknowledged-writes.md): `backup --salvage` omitted acknowledged writes.
+- [K51](k51-restore-kept-unverified-rows.md): A resumed restore kept rows that had failed their checksum.
+- [K52](k52-commands-changed-other-runs-files.md): Backups and exports deleted or replaced other runs' files.
+- [K53](k53-restore-into-shorter-retention.md): A restore into a shorter retention dropped live idempotency keys.
+- [K58](k58-overlapping-and-interrupted-restores.md): A second run of a restore fenced the live cluster, and an interrupted one misreported it.
+- [K60](k60-restore-into-older-protocol.md): Restore and `init --for-restore` against nodes of an older protocol version.
+- [K77](k77-operator-clock-in-backup-and-restore.md): A fast clock on the operator's machine blocked a restored cluster, or a restore.
+- [K97](k97-snapshot-reads-gave-up.md): A backup took no new snapshot after its keepers died, and a slow export failed as unknown.
+- [K110](k110-restore-by-older-tool.md): After a restore by commit 8f30b3f, lost writes were canceled.
+- [K115](k115-undelivered-transfer-taken-as-credited.md): A backup took an undelivered transfer as credited.
+- [K116](k116-slow-operator-clock-canceled-lost-write.md): A slow clock on the operator's machine made `Resolve` cancel an acknowledged write.
+- [K118](k118-salvage-copied-older-state.md): A salvage copied an older state than it had selected.
+- [K120](k120-older-backup-failed-after-link-reset.md): After `reset-links`, `backup` and `export` of 8f30b3f failed.
+- [K123](k123-newer-outcomes-in-older-backup.md): A backup of format 2 could contain outcomes of version 3.
+- [K129](k129-backup-omitted-write-offs.md): A backup omitted the unacknowledged write-offs.
+- [K152](k152-version-2-restore-after-cancellation.md): A restore of version 2 still contradicted a cancellation.
+- [K155](k155-salvage-of-diverged-log.md): A salvage accepted a restarted node's diverged log.
+- [K160](k160-salvage-failed-for-one-shard.md): One shard without a replica prevented the salvage of all others.
+- [K161](k161-no-snapshot-needs-write-quorum.md): `--no-snapshot` can need a write quorum.
+- [K202](k202-export-fails-after-drain.md): A membership change fails a running export.
+- [K208](k208-moves-use-up-snapshots.md): Replica moves used up a backup's snapshots.
+- [K210](k210-second-restore-canceled-ignored-ids.md): After a second restore, `Resolve` canceled ignored request IDs.
+
+## Import
+
+- [import](import.md): How an import is kept from storing wrong amounts.
+
+Bugs:
+
+- [K10](k10-totals-and-truncated-imports.md): `import` stored totals and truncated files.
+- [K55](k55-misread-input.md): `import` and the JSON API stored misread input.
+- [K119](k119-import-of-first-release.md): A repeated import recreated an account that the first release imported.
+- [K143](k143-sum-confirmed-a-scale.md): A matching `--expect-sum` silenced the refusal of scaled amounts.
+- [K144](k144-keys-in-other-number-formats.md): `import` stored keys such as `1.2345678E7` and `22.345.678`.
+- [K145](k145-shifted-columns.md): `import` stored two kinds of shifted columns.
+- [K146](k146-file-changed-during-import.md): `import` stored rows that it had not validated.
+- [K158](k158-more-forms-of-listed-misreads.md): `import` stored six more forms of misreads that the manual lists as refused.
+- [K211](k211-damaged-keys-were-imported.md): `import` stored balances under damaged keys.
+
+## Routing and the Go client
+
+- [client-routing](client-routing.md): How the client routes, hedges and retries without a goroutine for each operation.
+- [router-core](router-core.md): Why the router has a deterministic core that the simulator runs.
+- [read-targets](read-targets.md): Which replica gets a read.
+- [shared-reads](shared-reads.md): How the late reads of a popular key share requests, so that they fill no queue.
+- [zone-cut](zone-cut.md): Why a zone cut stalled the one-core machines of the remaining zones.
+- [slow-client-path](slow-client-path.md): How one client avoids its own slow path to a healthy leader.
+- [busy-leader-and-waiting-writes](busy-leader-and-waiting-writes.md): Why a busy leader made routers move all their waiting writes.
+- [update-turns](update-turns.md): How many processes share `Update` on one key fairly.
+- [client-cpu](client-cpu.md): Where the Go client's CPU time goes.
+- [client-loops](client-loops.md): Whether a router should serve its connections from loops.
+
+Bugs:
+
+- [K8](k8-absent-values.md): A Go `Put` without a value erased the balance.
+- [K29](k29-adds-starve-update.md): `Add`s starve `Update`.
+- [K64](k64-rebuilt-shard-is-unreachable.md): No router found a shard that had left its mapped nodes.
+- [K70](k70-client-loses-cluster.md): A running client lost the cluster.
+- [K71](k71-update-starvation.md): A process's `Update`s of a key stop committing.
+- [K72](k72-write-stops-resending.md): A write stopped resending halfway to its deadline.
+- [K84](k84-router-slots.md): Bursts of reads left memory allocated until writes were refused.
+- [K87](k87-async-recursion.md): A chain of refused asynchronous calls overflowed the stack.
+- [K99](k99-unknown-spread-to-other-keys.md): One `unknown` write made other keys' refusals `unknown`.
+- [K103](k103-client-start-with-silent-endpoint.md): A client did not start with six live endpoints of seven.
+- [K113](k113-resends-on-a-slow-uplink.md): Resends saturate a client's slow uplink.
+- [K114](k114-update-panic.md): `Update` panicked because of a value that was never confirmed.
+- [K222](k222-returns-starve-update.md): Expiring holds and refunded transfers starve `Update`.
+
+## The API, gateways and examples
+
+- [interfaces](interfaces.md): How fast gRPC, JSON and the stream are, and why wqkv has its own HTTP/2 server.
+- [grpc-cpu](grpc-cpu.md): Where the CPU time of a unary gRPC call goes.
+- [proxy-and-stream](proxy-and-stream.md): How programs in other languages get the Go client's routing and batching.
+- [api-version](api-version.md): How the API was broken once, behind a cluster setting.
+- [absent-values-and-claims](absent-values-and-claims.md): Why JSON's `null` is refused, and which outcomes an error message may claim.
+- [readiness](readiness.md): What a health check must show for a load balancer to trust it.
+- [buffer-limits](buffer-limits.md): How the memory that waits for callers is bounded.
+
+Bugs:
+
+- [K14](k14-drain-cut-streams.md): A drain cut streams whose callers had closed, or read slowly.
+- [K19](k19-stopped-shard-blocked-stream.md): A stopped shard blocked a whole stream.
+- [K32](k32-balancers-dropped-serving-nodes.md): The example balancers dropped serving nodes.
+- [K54](k54-startup-check.md): `/startupz` passed on a wiped voter, and failed during a drain.
+- [K56](k56-cli-identity.md): The printed identity applied a write twice, and a failed output hid a write.
+- [K57](k57-examples-and-recipes.md): The examples reported another write's outcome, and the reconciliation recipe canceled nothing.
+- [K68](k68-dns-outage.md): A DNS fault made every serving node unready.
+- [K85](k85-compressed-stream-messages.md): Compressed stream messages bypassed the buffer budget.
+- [K100](k100-stream-timeout.md): A stream's writes applied long after the server's timeout.
+- [K101](k101-busy-proxy-was-ready.md): A busy proxy was ready without its cluster.
+- [K105](k105-error-details.md): Errors lacked their identity or their reason.
+- [K147](k147-idle-streams-kept-memory.md): An idle stream kept its last request.
+- [K150](k150-compressed-batch-gets.md): Compressed `BatchGet`s killed a node.
+- [K157](k157-budgets-ignored-memory-limit.md): Unread responses exceeded a small `memory-limit`.
+- [K183](k183-errors-quoted-whole-input.md): Errors of admin calls quoted their whole input.
+- [K190](k190-stream-example-had-no-timeout.md): The stream example waited for a silent connection.
+- [K191](k191-examples-resolved-with-the-repeats-time.md): The gRPC examples reported an applied deposit as canceled.
+- [K219](k219-drain-refusal-counted-as-failure.md): The stream example counted an orderly drain as a failure.
+- [K224](k224-examples-settle-by-key.md): The gRPC examples did not say that they settle only writes with a `key`.
+
+## Overload
+
+- [admission](admission.md): Why one admission mechanism replaced fourteen checks.
+- [overload](overload.md): How the first two releases controlled admission.
+- [overload-measurement](overload-measurement.md): How overload is measured so that a collapse shows.
+- [overload-gateways](overload-gateways.md): How the stream, unary gRPC, JSON and the proxy share one limit.
+- [feedback-loops](feedback-loops.md): Which loops can make a fault outlast its cause, and what bounds each.
+- [large-writes](large-writes.md): How small writes stay fast beside large ones.
+- [caller-queues](caller-queues.md): Whether each gRPC caller should have a queue and a window. *(reverted)*
+- [gateway-window](gateway-window.md): Whether a gateway's window should follow the wait for a CPU. *(reverted)*
+- [iteration-limit](iteration-limit.md): Why the limit per iteration refused operations at 80% load. *(reverted)*
+- [shared-cpus](shared-cpus.md): Why nodes that share CPUs refused operations below saturation. *(reverted)*
+
+Bugs:
+
+- [K18](k18-gateway-overload.md): Overload through a gateway.
+- [K75](k75-slow-shard-refused-resends.md): A slow shard refused writes far below 16,384 in flight.
+- [K76](k76-batch-get-overload.md): Overloaded `BatchGet` completed no call.
+
+## CPU time and latency
+
+- [event-loop](event-loop.md): How an operation went from 35 µs to 5 µs of CPU time.
+- [transport](transport.md): How frames are batched without adding latency at low load.
+- [peak-latency](peak-latency.md): Why threads, and not instructions, set the latency at the peak.
+- [round-pacing](round-pacing.md): Why rounds are paced instead of iterations, and what a read lease would gain.
+- [per-peer-rounds](per-peer-rounds.md): How many shards share their read rounds and acknowledgements.
+- [small-machines](small-machines.md): Why frames, and not operations, use the CPU of small machines.
+- [small-machine-costs](small-machine-costs.md): What an operation costs on small machines, and what lowered that.
+- [where-the-time-goes](where-the-time-goes.md): What 300 machines spend their time on at the full load.
+- [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of the fourth release cost in speed.
+- [cost-of-version-5](cost-of-version-5.md): What the fixes of protocol version 5 cost in speed.
+- [speed-targets](speed-targets.md): What stands between the fifth release and each of its speed targets.
+- [earlier-figures](earlier-figures.md): The figures that were measured before its final commit.
+- [reverted-speed-work](reverted-speed-work.md): Why one period's speed work was reverted as a whole.
+- [shard-groups](shard-groups.md): Whether a node should run several event loops. *(reverted)*
+- [per-shard-cost](per-shard-cost.md): Why CPU time grew with the number of shards. *(reverted)*
+- [server-cpu-per-entry](server-cpu-per-entry.md): What each log entry costs the servers. *(reverted)*
+- [near-the-echo](near-the-echo.md): How far a read is from a bare echo on 63 machines. *(reverted)*
+
+## Membership, upgrades and operation
+
+- [upgrades](upgrades.md): How a cluster is upgraded under load.
+- [identity](identity.md): How a client knows that it talks to the right cluster and node.
+- [addresses](addresses.md): How a node changes its address.
+- [name-reuse](name-reuse.md): How a removed node's name can be used again.
+- [kubernetes](kubernetes.md): How the Kubernetes manifest was designed and tested.
+- [commands-at-scale](commands-at-scale.md): How `init` and `status` work on 1,000 machines.
+- [observability](observability.md): What metrics and the status page cost, and what drills with them found.
+- [status-and-events](status-and-events.md): How the status stays truthful in an outage, and how it gates maintenance.
+- [status-in-an-incident](status-in-an-incident.md): How the status separates what it knows from what it guesses.
+- [finding-hot-keys](finding-hot-keys.md): How hot keys are found for under 1% of the CPU time.
+
+Bugs:
+
+- [K9](k9-foreign-cluster.md): A client, or an empty node, adopted a foreign cluster.
+- [K26](k26-address-changes.md): A node could not return to its address, or rejoin after its peers were replaced.
+- [K30](k30-death-during-raise.md): A death during the version raise ended the rollback.
+- [K61](k61-membership-after-rollback.md): After a rollback, `node add` succeeded and added nothing.
+- [K79](k79-log-output.md): A closed or blocked log output stopped nodes.
+- [K94](k94-faulty-first-endpoint.md): Commands stayed with a faulty, removed or omitted first endpoint.
+- [K95](k95-advertised-addresses.md): `advertise-address` broke `init`, `node add` and `node replace`.
+- [K98](k98-node-commands-before-restore.md): `node` commands never ended on a cluster that waits for its restore.
+- [K104](k104-crash-during-first-map.md): `init` was not repeatable after a crash while the first map was saved.
+- [K106](k106-contradicting-documents.md): The documents contradicted each other in twelve places.
+- [K122](k122-version-limit-ignored.md): `--max-protocol-version 2` was ignored on directories of version 1.
+- [K182](k182-membership-change-before-first-map.md): A membership change just after `init` left shards that never started.
+
+## Security
+
+- [security](security.md): Why client certificates carry the role.
+- [grants](grants.md): How a certificate is limited to operations on key prefixes.
+
+Bugs:
+
+- [K78](k78-anonymous-memory.md): Callers without a certificate filled a TLS node's memory.
+- [K83](k83-anonymous-panics-and-frames.md): Panics and endless frames from callers without a certificate.
+- [K89](k89-proxy-certificates.md): The proxy adopted, and ran with, an invalid certificate.
+- [K90](k90-audit-and-revocation.md): A restore left no audit line, and a denied name kept a connection.
+- [K111](k111-expired-node-certificate.md): A node with an expired certificate kept its leaderships.
+- [K148](k148-proxy-certificate-gaps.md): A regression and two gaps in the fix of K89.
+
+## The structure of the code
+
+- [replica-and-shard](replica-and-shard.md): How the replica was split into consensus and the shard.
+- [store-packages-and-set-version](store-packages-and-set-version.md): How the store was split into packages, and why one entry sets its version.
+- [command-types](command-types.md): Why each command has its own type.
+- [names](names.md): Which words had several meanings, and what replaced them.
+
+## Tests and the simulator
+
+- [simulator](simulator.md): How the deterministic simulator works, and what its millions of seeds found.
+- [simulator-cost](simulator-cost.md): Why a seed costs 170 ms, what did not make it cheaper, and what the seeds of protocol version 5 found.
+- [simulated-outages](simulated-outages.md): How the simulator checks progress during long faults.
+- [simulated-archive](simulated-archive.md): How the simulator covers the archive.
+- [scripted-schedules](scripted-schedules.md): How scripts and mutants test the rules that random search rarely reaches.
+- [fault-runs](fault-runs.md): What fault runs on real processes check and found.
+- [tail-faults](tail-faults.md): How stalls and packet loss are injected.
+- [key-model](key-model.md): How one model of a key checks a history without a search.
+- [load-generator](load-generator.md): How the load generator stays cheap, fair during faults, and verified.
+- [seed-run-of-version-4](seed-run-of-version-4.md): What the simulator's seeds found in protocol version 4.
+- [version-5-test-review](version-5-test-review.md): Which tests became weaker with protocol version 5.
+
+Bugs:
+
+- [K1](k1-benchmark-barrier.md): One balance was 46 too high on 1,000 machines.
+- [K41](k41-flaky-http-comparison.md): `TestResponsesEqualThoseOfNetHTTP` failed by chance.
+- [K42](k42-flaky-catch-up-and-status-check.md): Two tests that each failed once.
+- [K43](k43-final-refusals-test.md): `TestFinalRefusalsCountAsThroughput` was loosened.
+- [K43](k43-skipped-tests.md): Tests that CI could skip, and the resends of the restore check.
+- [K43](k43-vote-tests.md): Two tests of the planner had been loosened.
+- [K107](k107-flaky-apply-jobs.md): `TestLimitedNodeExpiresOutcomesOfRejectedPuts` failed on busy CPUs.
+- [K108](k108-limited-nodes-lose-a-vote.md): `TestFreeSpaceLimitRefusesAndRecovers` failed under load.
+- [K130](k130-flaky-shedding-interval.md): `TestFaultMakesCallersReconnectWithoutFailingARequest` failed under load.
+- [K140](k140-two-flaky-fixtures.md): Two tests failed at a load average of 100.
+- [K162](k162-flaky-read-hint.md): `TestReadHintCorrectsLeader` failed by chance.
+- [K165](k165-flaky-upgrade-readiness.md): The upgrade test awaited a suppressed return.
+- [K201](k201-flaky-example-test.md): A test of the gRPC examples killed a node too early.
+- [tests-on-a-starved-machine](tests-on-a-starved-machine.md): Which tests failed on oversubscribed CPUs, and why.
+
+## Independent checks and reviews
+
+- [independent-check](independent-check.md): How a second, independent checker tests the promises.
+- [independent-check-first-release](independent-check-first-release.md): What an independent check of the first release found.
+- [review](review.md): What a review of the code outside the simulator found.
+- [second-release-review](second-release-review.md): What a review of the second release found.
+- [third-release-review](third-release-review.md): What a review of the third release found.
+- [large-cluster-checks](large-cluster-checks.md): What history checks of protocol version 4 found on 100 nodes.
+- [final-check](final-check.md): What the last check of protocol version 4 found.
+- [independent-check-version-5](independent-check-version-5.md): Which promises of protocol version 5 had no check, and what checking them found.
+- [independent-check-payments](independent-check-payments.md): What an independent check of payments and accounts found.
+- [independent-check-core-speed](independent-check-core-speed.md): What an independent check of the core's speed work found.
+- [independent-check-boundaries](independent-check-boundaries.md): What reading payments, restores, shared reads, grants and imports for their limits found.
+- [independent-check-final](independent-check-final.md): What the last independent check of version 5 added and found, and its runs.
+- [newcomer-trial](newcomer-trial.md): Where a model that read only the manual stumbled, and the two bugs that it found.
+
+## Benchmark runs
+
+- [baseline](baseline.md): The first complete measurements, against which later ones are compared.
+- [first-release-runs](first-release-runs.md): All runs behind the figures of the first release.
+- [second-release-runs](second-release-runs.md): The runs during the second release.
+- [third-release-runs](third-release-runs.md): The runs for the third release.
+- [scale](scale.md): The first runs on hundreds of machines, and membership changes at that size.
+- [large-runs](large-runs.md): The third release on 63, 300 and 1,000 machines.

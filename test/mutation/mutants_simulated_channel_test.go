@@ -1,0 +1,32 @@
+package mutation
+
+// The simulator's oracles reach the credit channel.
+func init() {
+	for _, added := range []mutant{
+		{
+			name: "channel_drops_snapshot_number", file: "core/creditchannel/channel.go",
+			original: "result.AssignNumber(command.PeekKind(answered.body))", replacement: "",
+		},
+		{
+			name: "answer_completes_other_credit", file: "core/creditchannel/channel.go",
+			original: " || c.attempts[index].id != id", replacement: "",
+		},
+		{
+			name: "overdue_credit_is_dropped", file: "core/creditchannel/channel.go",
+			original: "c.passToRouter(oldest, true)", replacement: "c.freeAttempt(oldest)",
+		},
+		{
+			name: "engine_drops_credit_messages", file: "core/engine/frames.go",
+			original: "return e.credits.ReceiveCreditMessage(from, message.Kind, message.Payload)", replacement: "return nil",
+		},
+		{
+			name: "batch_skips_a_credit", file: "core/engine/credits.go",
+			original: "for _, result := range batch {", replacement: "for _, result := range batch[:1] {",
+		},
+	} {
+		added.name = "simulated_" + added.name
+		added.testPackage = "testsupport/sim"
+		added.testName = "TestCreditsTakeTheChannel"
+		mutants = append(mutants, added)
+	}
+}
