@@ -12,7 +12,7 @@ func init() {
 		},
 		{
 			name: "statement_passes_a_drop", file: "core/shard/list_changes.go",
-			original: ", s.findLastDrop())", replacement: ", 0)",
+			original: ", s.findLastKeylessChange())", replacement: ", 0)",
 			testName: "TestListChangesWaitsForAnAcknowledgedDrop",
 		},
 		{

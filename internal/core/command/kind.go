@@ -318,6 +318,9 @@ func (k Kind) IsShardWide() bool { return k.hasAny(isShardWide) }
 // ChangesSnapshot reports whether k can change a key or an outcome that a client can read.
 func (k Kind) ChangesSnapshot() bool { return !k.hasAny(preservesSnapshot) }
 
+// ChangesAnyHistory reports whether k can add or remove the records of keys that its entry does not name.
+func (k Kind) ChangesAnyHistory() bool { return k == ResetLinks || k == DropFile || k == SetHistory }
+
 // IsLeaderOnly reports whether only a shard's leader may propose k.
 func (k Kind) IsLeaderOnly() bool { return k.hasAny(isLeaderOnly) }
 

@@ -45,16 +45,16 @@ func (s *Shard) findLastEntryForChanges(keyHash uint64, body []byte) uint64 {
 	if !records.IsEnabled() || request.GetListChanges().Cursor.AnchorPosition > records.GetEnd().Position {
 		return s.replica.GetLog().GetLastIndex()
 	}
-	return max(s.findLastWrite(keyHash), s.findLastDrop())
+	return max(s.findLastWrite(keyHash), s.findLastKeylessChange())
 }
 
-// findLastDrop returns the last unapplied index of a DropFile, or 0. A page from before an acknowledged
-// drop would end at the dropped file, with a cursor that has expired already.
-func (s *Shard) findLastDrop() uint64 {
+// findLastKeylessChange returns the last unapplied index of an entry that names no key and can change any key's page,
+// or 0. A ResetLinks records write-offs, and a page from before a DropFile would end with a cursor that has expired already.
+func (s *Shard) findLastKeylessChange() uint64 {
 	log := s.replica.GetLog()
 	for index := log.GetLastIndex(); index > s.GetAppliedIndex(); index-- {
 		payload, isCommand := log.GetCommand(index)
-		if isCommand && command.PeekKind(payload) == command.DropFile {
+		if isCommand && command.PeekKind(payload).ChangesAnyHistory() {
 			return index
 		}
 	}

@@ -128,6 +128,9 @@ func (k *key) checkRecords(states []keymodel.State, added []*loggedChange) {
 		if record.PreviousVersion != state.Version || record.Balance != state.Value+record.Delta {
 			failf("the record %+v does not follow the state %+v of %s", record.Record, state, k.name)
 		}
+		if len(k.records) > 0 && record.Version <= k.records[len(k.records)-1].Version {
+			failf("the record %+v of %s does not have a higher version than the previous one", record.Record, k.name)
+		}
 		state = applyRecord(state, &record.Record)
 		k.records = append(k.records, record)
 		if !record.KeepsKey {
