@@ -66,17 +66,27 @@ func (s *Store) applySetVersion(index uint64, arguments command.SetVersionArgume
 	if arguments.Version <= s.version {
 		return
 	}
+	if s.version < protocol.Version5 {
+		s.convertToVersion5(arguments)
+	}
+	s.version = arguments.Version
+	if s.hasHistory {
+		s.conversionIndex = index
+	}
+}
+
+// convertToVersion5 ends the legacy rules.
+func (s *Store) convertToVersion5(arguments command.SetVersionArguments) {
 	isNew := s.isNew()
 	if !isNew {
 		s.legacy.PrepareSecret() // an idle shard can get its first secret after this entry
 	}
-	s.raiseVersion(arguments.Version)
+	s.raiseVersion(protocol.Version5)
 	if !isNew {
 		s.keys.SuspectDeletions() // the earlier versions kept no such record
 	}
 	var forgottenHoldHorizonMs int64
 	if s.hasHistory {
-		s.conversionIndex = index
 		forgottenHoldHorizonMs = s.table.GetFutureRequestHorizonMs()
 	}
 	s.outcomes.ConvertToVersion5(arguments, forgottenHoldHorizonMs)

@@ -38,7 +38,10 @@ func NewCluster(t Reporter, shardCount int, balances map[string]int64) *Cluster 
 			return &Shard{Store: NewStore(own)}
 		}
 		shard := NewLegacyShard()
-		if version == protocol.Version4 {
+		if version == protocol.Version5 {
+			shard.Execute(command.SetVersionArguments{Version: version}.BuildCommand())
+		}
+		if version >= protocol.Version4 {
 			shard.Execute(own.BuildCommand())
 		}
 		return shard

@@ -55,7 +55,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 		}
 		s.routesAllCredits = seed%otherCellSeedInterval == 0
 		if seed%upgradeSeedInterval == 0 {
-			configureUpgrade(&s)
+			configureUpgrade(&s, seed)
 		}
 		if seed%plainSeedInterval != 0 {
 			c.configureArchive(&s)

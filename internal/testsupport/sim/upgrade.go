@@ -16,8 +16,12 @@ import (
 // One seed in upgradeSeedInterval starts at the previous version. The interval is prime, so these seeds include all other kinds.
 const upgradeSeedInterval = 3
 
-func configureUpgrade(s *scenario) {
+// configureUpgrade alternates between the previous version and the last one with the legacy rules, whose data still opens.
+func configureUpgrade(s *scenario, seed uint64) {
 	s.protocolVersion = protocol.Latest - 1
+	if seed/upgradeSeedInterval%2 == 0 {
+		s.protocolVersion = protocol.Version4
+	}
 	s.raisesVersion = true
 }
 

@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	formatVersion = 5
+	formatVersion = 6
 	transfersName = "transfers.pb"
 	manifestName  = "manifest.json"
 	// Balances are readable only by the user who made the backup.

@@ -135,7 +135,7 @@ func checkCorruptBackups(t *testing.T, directory string, target *devcluster.Clus
 		{"shard-00004.pb", buildReplacer("92233", "92232"), "SHA-256"},
 		{"manifest.json", func(content []byte) []byte { return content[:len(content)/2] }, "corrupt"},
 		{"manifest.json", buildReplacer(`"max_version": `, `"max_version": 1`), "checksum"},
-		{"manifest.json", buildReplacer(`"format_version": 5`, `"format_version": 6`), "newer wqkv"},
+		{"manifest.json", buildReplacer(`"format_version": 6`, `"format_version": 7`), "newer wqkv"},
 	} {
 		copyDirectory := t.TempDir()
 		failOnError(t, os.CopyFS(copyDirectory, os.DirFS(directory)))

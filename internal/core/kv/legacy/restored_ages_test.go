@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"testing"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/testsupport/kvtest"
 )
 
 func TestRestoredIdempotencyKeysKeepTheRestOfTheirRetention(t *testing.T) {
-	kvtest.RunAtEarlierVersions(t, checkRestoredAges)
+	kvtest.RunAtVersion(t, protocol.Version3, checkRestoredAges)
+	kvtest.RunAtVersion(t, protocol.Version4, checkRestoredAges)
 }
 
 func checkRestoredAges(t *testing.T) {
