@@ -49,7 +49,7 @@ func waitForReadiness(t *testing.T, node *testNode, expected string) {
 func TestNodeBehindFailedPortMappingHandsOverAndKeepsItsAddress(t *testing.T) {
 	t.Parallel()
 	nodes := startNodes(t, 5)
-	mapped, mapping := nodes[0], startPortMapping(t, "127.0.0.1:0", nodes[0].address)
+	mapped, mapping := nodes[0], startPortMapping(t, reserveAddress(t), nodes[0].address)
 	request := buildInitRequest(nodes)
 	request.Addresses[0] = mapping.Addr().String()
 	mustCall(t, mapped.admin.Init, request)

@@ -48,7 +48,7 @@ func TestMembershipChangeWaitsForMembersWithoutFirstMap(t *testing.T) {
 	members, joining := nodes[:8], nodes[8]
 	clusterMap, listeners := buildMapOfNodes(t, members, 8), map[quorum.NodeID]*rejectingListener{}
 	for index, node := range members {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := net.Listen("tcp", reserveAddress(t))
 		requireNoError(t, err)
 		id := clusterMap.Nodes[index].ID
 		listeners[id], clusterMap.Nodes[index].Address = &rejectingListener{Listener: listener}, listener.Addr().String()

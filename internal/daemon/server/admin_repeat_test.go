@@ -18,7 +18,7 @@ import (
 
 // mapAddress returns another address of node than that in the cluster map.
 func mapAddress(t *testing.T, node *testNode) string {
-	return startPortMapping(t, "127.0.0.1:0", node.address).Addr().String()
+	return startPortMapping(t, reserveAddress(t), node.address).Addr().String()
 }
 
 func TestRepeatedCallsIdentifyNodesByName(t *testing.T) {
@@ -152,7 +152,7 @@ func TestAddNodesReconnectsAClusterWhoseAddressesAllChanged(t *testing.T) {
 func restartAtNewPort(t *testing.T, node *testNode) *testNode {
 	node.stop()
 	config := node.config
-	config.ListenAddress = "127.0.0.1:0"
+	config.ListenAddress = reserveAddress(t)
 	return startNode(t, config, nil)
 }
 

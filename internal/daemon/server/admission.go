@@ -91,7 +91,7 @@ func isRemovedID(clusterMap *placement.Map, id quorum.NodeID) bool {
 func (s *server) admitMembers(ctx context.Context, clusterMap *placement.Map, nodes []placement.Node, infos []*wqkvv1.NodeInfo) (names []string, err error) {
 	// The caller may have committed the nodes to the map, so its interruption must not leave them outside.
 	ctx = context.WithoutCancel(ctx)
-	var targets, emptyTargets []placement.Node
+	var targets, emptyTargets, successors []placement.Node
 	for index, info := range infos {
 		isAdmissible, err := s.checkAdmissible(ctx, clusterMap, nodes[index], info)
 		if err != nil {
@@ -104,12 +104,19 @@ func (s *server) admitMembers(ctx context.Context, clusterMap *placement.Map, no
 			return nil, newError(connect.CodeInvalidArgument, "two addresses have a node called %q, expected one", info.Name)
 		}
 		names = append(names, info.Name)
+		if !info.Initialized && isSuccessor(clusterMap, info.Name) {
+			successors = append(successors, nodes[index])
+			continue
+		}
 		targets = append(targets, nodes[index])
 		if !info.Initialized {
 			emptyTargets = append(emptyTargets, nodes[index])
 		}
 	}
 	if err := s.callAdmitNode(ctx, clusterMap, targets); err != nil {
+		return nil, err
+	}
+	if err := s.admitSuccessors(ctx, clusterMap, successors); err != nil {
 		return nil, err
 	}
 	return names, joinErrors(s.pushMap(ctx, clusterMap, emptyTargets, 0))

@@ -165,7 +165,7 @@ func TestUnadmittedMajorityLeavesOriginalDirectoriesIntact(t *testing.T) {
 			for _, original := range nodes[:3] {
 				config := replaceDirectory(t, original)
 				if kind == "copied" {
-					config.ListenAddress = "127.0.0.1:0"
+					config.ListenAddress = reserveAddress(t)
 					config.RejoinClusterID = clusterID // the configuration was copied too
 				}
 				substitutes = append(substitutes, startNode(t, config, nil))
@@ -218,7 +218,7 @@ func TestCopyIsAdmittedAtNewAddressOnlyWithoutOriginal(t *testing.T) {
 	t.Parallel()
 	nodes := initCluster(t, startNodes(t, 5))
 	config := stopForCopy(t, nodes[0])
-	config.ListenAddress = "127.0.0.1:0"
+	config.ListenAddress = reserveAddress(t)
 	// The original moves, so the copy's own map does not lead to it.
 	holdAddress(t, nodes[0].address)
 	original := restartAtNewPort(t, nodes[0])

@@ -38,7 +38,8 @@ type testNode struct {
 
 func buildTestConfig(t testing.TB, name string) Config {
 	config := DefaultConfig()
-	config.Name, config.DataDirectory, config.ListenAddress = name, t.TempDir(), "127.0.0.1:0"
+	config.Name, config.DataDirectory, config.ListenAddress = name, t.TempDir(), reserveAddress(t)
+	config.RuntimeDirectory = getRuntimeDirectory(t)
 	config.EnableFaultInjection, config.AllowVolatileStorage, config.MinFreeDiskBytes = true, true, 1
 	config.ShutdownTimeout, config.RequestTimeout = 200*time.Millisecond, 20*time.Second
 	config.Logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelError}))

@@ -106,7 +106,7 @@ func TestCopyFromBeforeMoveSupersedesNoRunningNode(t *testing.T) {
 	nodes[0].stop()
 	holdAddress(t, nodes[0].address)
 	moved := nodes[0].config
-	moved.ListenAddress = "127.0.0.1:0"
+	moved.ListenAddress = reserveAddress(t)
 	nodes[0] = startNode(t, moved, nil)
 	waitForMaps(t, nodes, 2)
 	duplicate := openCopy(t, copies[0])

@@ -34,7 +34,7 @@ func (c delayedConnection) Read(buffer []byte) (int, error) {
 func TestNodeThatAcceptsLateHandsOver(t *testing.T) {
 	t.Parallel()
 	nodes := startNodes(t, 5)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", reserveAddress(t))
 	requireNoError(t, err)
 	mapped, mapping := nodes[0], &delayingListener{Listener: listener}
 	forwardConnections(t, mapping, mapped.address)

@@ -9,6 +9,9 @@ import (
 	"net"
 	"syscall"
 
+	"connectrpc.com/connect"
+
+	"bunting.example/wqkv/internal/base/timeutil"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/network/identity"
 )
@@ -52,4 +55,41 @@ func (s *server) reopenNode(firstMap *placement.Map) error {
 		return errors.Join(err, s.node.Close())
 	}
 	return nil
+}
+
+// isSuccessor reports whether the node called name took that name from a removed node.
+func isSuccessor(clusterMap *placement.Map, name string) bool {
+	return clusterMap.FindNodeByName(name).ID != placement.DeriveNodeID(name)
+}
+
+// admitSuccessors admits empty nodes with reused names, and returns once each has been opened again with its map.
+//
+// A peer can deliver that map at any moment after the admission, and the node then closes the connections that it has
+// accepted. So a lost connection is expected here. Only a refused one shows a stopped node, since the port stays open.
+func (s *server) admitSuccessors(ctx context.Context, clusterMap *placement.Map, successors []placement.Node) error {
+	_, callErrors := callEach(ctx, successors, actionTimeout, func(ctx context.Context, successor placement.Node) (struct{}, error) {
+		for {
+			err := s.offerFirstMap(ctx, clusterMap, successor)
+			if err == nil || !isSilence(err) || errors.Is(err, syscall.ECONNREFUSED) || !timeutil.Sleep(ctx, retryInterval) {
+				return struct{}{}, err
+			}
+		}
+	})
+	return joinErrors(callErrors)
+}
+
+// offerFirstMap returns nil if successor serves with a map. Each of its calls is idempotent.
+func (s *server) offerFirstMap(ctx context.Context, clusterMap *placement.Map, successor placement.Node) error {
+	targets := []placement.Node{successor}
+	if err := s.callAdmitNode(ctx, clusterMap, targets); err != nil {
+		return err
+	}
+	if err := s.pushMap(ctx, clusterMap, targets, 0)[0]; err != nil {
+		return err
+	}
+	info, err := s.fetchNodeInfo(ctx, successor.Address)
+	if err == nil && !info.Initialized {
+		return newError(connect.CodeUnavailable, "node %s has not yet opened its directory under its new ID", successor.Name)
+	}
+	return err
 }
