@@ -129,22 +129,37 @@ func TestUpdateThatTimesOutInQueueNeverRuns(t *testing.T) {
 }
 
 func TestUpdateOutlivesAnotherCallersTimeout(t *testing.T) {
+	// The timeout must end after the set-up, whose duration depends on the machine's load.
+	for timeout := time.Second; timeout <= 16*time.Second; timeout *= 4 {
+		if checkUpdateOutlivesTimeout(t, timeout) {
+			return
+		}
+	}
+	t.Fatal("the set-up outlasted every timeout")
+}
+
+// checkUpdateOutlivesTimeout returns false, and checks nothing further, if the timeout ended before its call's write arrived.
+func checkUpdateOutlivesTimeout(t *testing.T, timeout time.Duration) (isChecked bool) {
 	cluster, c := startCluster(t)
 	writes := interceptWrites(cluster)
 	first := startUpdate(t.Context(), c, increment)
 	write := <-writes
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	short, long := startUpdate(ctx, c, increment), startUpdate(t.Context(), c, increment)
-	routertest.WaitUntil(t, "both calls are queued", func() bool { return c.CountQueuedUpdates(testKey) == 2 })
+	routertest.WaitUntil(t, "both calls are queued", func() bool { return c.CountQueuedUpdates(testKey) == 2 || ctx.Err() != nil })
 	write.Reply(write.Execute())
 	expectError(t, <-first, nil)
 
 	(<-writes).Execute() // applied, and never answered
 	cluster.ListReplicas(testKey)[0].SetScript(nil)
+	if ctx.Err() != nil {
+		return false
+	}
 	expectError(t, <-short, client.ErrUnknown)
 	expectError(t, <-long, nil)
 	expectValue(t, c, "3")
+	return true
 }
 
 // After a pause, open-loop callers have a backlog whose oldest deadline is always nearer than one commit.

@@ -96,3 +96,14 @@ func TestCodeForEarlierReleasesHasOneImporter(t *testing.T) {
 		}
 	}
 }
+
+// Without rapidseed, every run of a property test draws new cases.
+func TestPropertyTestsAreSeeded(t *testing.T) {
+	externalImports := listPackages(t, "XTestImports")
+	for name, imports := range listPackages(t, "TestImports") {
+		imports = slices.Concat(imports, externalImports[name])
+		if slices.Contains(imports, "pgregory.net/rapid") && !slices.Contains(imports, "internal/testsupport/rapidseed") {
+			t.Errorf("the tests of %s import rapid, expected internal/testsupport/rapidseed too", name)
+		}
+	}
+}

@@ -28,6 +28,9 @@ import (
 	"bunting.example/wqkv/test/harness"
 )
 
+// runtimeDirectoryVariable keeps the flush markers of all nodes out of the user's default directory.
+const runtimeDirectoryVariable = "WQKV_RUNTIME_DIR"
+
 var binaryPath string
 
 // clusterSlots bounds the clusters that run at once, whatever the core count.
@@ -44,6 +47,14 @@ func TestMain(m *testing.M) {
 	}
 	// The tests write few outcomes, which must still reach archive files and merges. Earlier releases ignore the variable.
 	if err := os.Setenv("WQKV_ARCHIVE_TAIL_SIZE", "4KiB"); err != nil {
+		log.Panic(err)
+	}
+	runtimeDirectory, err := os.MkdirTemp("/dev/shm", "wqkv-test-")
+	if err != nil {
+		log.Panic(err)
+	}
+	defer os.RemoveAll(runtimeDirectory)
+	if err := os.Setenv(runtimeDirectoryVariable, runtimeDirectory); err != nil {
 		log.Panic(err)
 	}
 	m.Run()

@@ -17,7 +17,6 @@ import (
 
 	"bunting.example/wqkv/client"
 	"bunting.example/wqkv/internal/core/placement"
-	"bunting.example/wqkv/internal/daemon/storage"
 	"bunting.example/wqkv/internal/tools/devcluster"
 	"bunting.example/wqkv/test/harness"
 )
@@ -29,7 +28,7 @@ func (c *testCluster) listMarkerPaths() map[string]string {
 	paths := map[string]string{}
 	for _, node := range c.Nodes {
 		name := fmt.Sprintf("%016x-%016x.flush", clusterMap.ClusterID, uint64(placement.DeriveNodeID(node.ID)))
-		paths[node.ID] = filepath.Join(storage.GetDefaultRuntimeDirectory(), name)
+		paths[node.ID] = filepath.Join(os.Getenv(runtimeDirectoryVariable), name)
 	}
 	return paths
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"time"
@@ -79,6 +80,16 @@ func (r *Remote) RecordRun(ctx context.Context, config RunConfig, scenario func(
 		return report, errors.Join(err, recorded.CheckAnswers(checkTimeout, config.OutputDirectory))
 	}
 	return report, errors.Join(err, recorded.Check(checkTimeout, config.OutputDirectory), r.CompareDigests(ctx))
+}
+
+// WaitForOperations waits until the workload has recorded count operations.
+func (r *Run) WaitForOperations(ctx context.Context, count int) error {
+	return WaitUntil(ctx, func(context.Context) error {
+		if recordedCount := r.clients.CountOperations(); recordedCount < count {
+			return fmt.Errorf("%d operations have ended, expected %d", recordedCount, count)
+		}
+		return nil
+	})
 }
 
 func saveHistory(recorded history.History, outputDirectory string) error {

@@ -10,6 +10,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/tools/devcluster"
+	"bunting.example/wqkv/internal/tools/devcluster/clustertest"
 	"bunting.example/wqkv/test/harness"
 	"bunting.example/wqkv/test/history"
 	"bunting.example/wqkv/test/workload"
@@ -17,6 +18,9 @@ import (
 
 // maxRunCount is far above the one or two runs that a mutant usually survives.
 const maxRunCount = 20
+
+// operationsPerRun is two seconds of the load. A run of a fixed duration would detect less on a busy machine.
+const operationsPerRun = 8000
 
 // The tests in package test run the same checks without a mutant.
 func TestFaultRunnerCatchesPaymentMutants(t *testing.T) {
@@ -34,7 +38,9 @@ func TestFaultRunnerCatchesPaymentMutants(t *testing.T) {
 			for seed := range uint64(maxRunCount) {
 				config := harness.RunConfig{Workload: workload.Config{Seed: seed, Rate: 4000, ClientCount: 32, SnapshotInterval: time.Millisecond}, OutputDirectory: directory, Logf: t.Logf}
 				_, err := local.RecordRun(t.Context(), config, func(run *harness.Run) error {
-					time.Sleep(2 * time.Second)
+					if err := run.WaitForOperations(t.Context(), operationsPerRun); err != nil {
+						return err
+					}
 					return errors.Join(local.KillNodes(local.Nodes...), local.RestartNodes(t.Context(), local.Nodes...), run.WaitForProgress(t.Context()))
 				})
 				if t.Logf("run %d: %v", seed+1, err); errors.Is(err, expected) {
@@ -55,7 +61,8 @@ func startMutantCluster(t *testing.T, selected mutant, directory string) *harnes
 	}
 	local, err := harness.StartLocal(t.Context(), devcluster.Config{
 		BinaryPath: binaryPath, DataDirectory: filepath.Join(directory, "cluster"), NodeCount: 5, BasePort: devcluster.AnyBasePort,
-		Settings: &wqkvv1.ClusterSettings{ReplicaCount: 5, ShardCount: 8}, ServerArguments: harness.ServerArguments,
+		Settings:        &wqkvv1.ClusterSettings{ReplicaCount: 5, ShardCount: 8},
+		ServerArguments: append(slices.Clone(harness.ServerArguments), "--runtime-dir", clustertest.CreateRuntimeDirectory(t)),
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -37,7 +37,8 @@ func TestMutantsAreCaught(t *testing.T) {
 			if output, err := baselines[current.testPackage](); err != nil || !strings.Contains(output, "--- PASS: "+current.testName+" ") {
 				t.Fatalf("%s does not pass without the mutant: %v\n%s", current.testName, err, output)
 			}
-			output, err := runTests(cloneBaselineCache(t), current.testPackage, []string{current.testName}, "-overlay", writeOverlay(t, current, t.TempDir()))
+			// One mutant runs on each core, so each starts few compilers.
+			output, err := runTests(cloneBaselineCache(t), current.testPackage, []string{current.testName}, "-p=2", "-overlay", writeOverlay(t, current, t.TempDir()))
 			switch {
 			case err == nil:
 				t.Fatalf("the mutant survived %s", current.testName)

@@ -109,6 +109,13 @@ func (w *Workload) recordOperation(operation history.Operation) {
 	}
 }
 
+// CountOperations returns the number of operations that have ended.
+func (w *Workload) CountOperations() int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return len(w.operations)
+}
+
 func (w *Workload) recordError(err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

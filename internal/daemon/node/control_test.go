@@ -1,38 +1,37 @@
 package node
 
 import (
+	"errors"
 	"sync"
 	"testing"
 	"time"
-
-	"bunting.example/wqkv/internal/core/engine"
 )
 
 func TestConcurrentStatusCallsDoNotShareAnIteration(t *testing.T) {
 	const callerCount = 100
-	n := startNode(t, "n1")
-	blocked := make(chan struct{})
-	n.inbox.pushCall(func(*engine.Engine) {
-		blocked <- struct{}{}
-		<-blocked
-	})
-	<-blocked
+	running := startNode(t, "n1")
+	// No loop reads this inbox, and no background work writes to it, so it has only the test's calls.
+	n := &Node{inbox: &inbox{poller: running.inbox.poller}, loop: running.loop, statusLimit: running.statusLimit}
+	countCalls := func() int {
+		n.inbox.mutex.Lock()
+		defer n.inbox.mutex.Unlock()
+		return len(n.inbox.pending.calls)
+	}
 	var callers sync.WaitGroup
 	for range callerCount {
 		callers.Go(func() {
-			if _, err := n.GetStatus(t.Context()); err != nil {
-				t.Error(err)
+			if _, err := n.GetStatus(t.Context()); !errors.Is(err, ErrClosed) {
+				t.Errorf("GetStatus returned %v, expected ErrClosed", err)
 			}
 		})
 	}
-	time.Sleep(100 * time.Millisecond)
-	n.inbox.mutex.Lock()
-	callCount := len(n.inbox.pending.calls)
-	n.inbox.mutex.Unlock()
-	close(blocked)
-	callers.Wait()
-	// The flusher and the resource check may each add one.
-	if callCount > 3 {
-		t.Errorf("%d callers queued %d calls for one iteration, expected at most 3", callerCount, callCount)
+	for countCalls() == 0 {
+		time.Sleep(time.Millisecond)
 	}
+	time.Sleep(100 * time.Millisecond) // a longer delay only gives further callers more time to pass
+	if callCount := countCalls(); callCount != 1 {
+		t.Errorf("%d callers queued %d calls for one iteration, expected 1", callerCount, callCount)
+	}
+	running.Close()
+	callers.Wait()
 }

@@ -3,6 +3,7 @@ package proxy
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -22,6 +23,7 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/router"
 	"bunting.example/wqkv/internal/router/routertest"
+	"bunting.example/wqkv/internal/tools/devcluster/clustertest"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -100,10 +102,8 @@ func TestProxyServesOnlyTheDataAPIAndOnlyToPrograms(t *testing.T) {
 }
 
 func TestProxyWithoutItsClusterIsNotReady(t *testing.T) {
-	closed, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
-	requireNoError(t, closed.Close())
-	address, _ := startProxy(t, "127.0.0.1:0", []string{closed.Addr().String()})
+	closedAddress := fmt.Sprint("127.0.0.1:", clustertest.ReservePorts(t))
+	address, _ := startProxy(t, "127.0.0.1:0", []string{closedAddress})
 	for path, expected := range map[string]string{"/healthz": "200", "/readyz": "503"} {
 		if response := sendHTTP(t, address, path, "", nil); !strings.HasPrefix(response, expected) {
 			t.Errorf("%s returned %q, expected %s", path, response, expected)

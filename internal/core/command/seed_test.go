@@ -1,0 +1,3 @@
+package command
+
+import _ "bunting.example/wqkv/internal/testsupport/rapidseed"

@@ -1,0 +1,3 @@
+package keys_test
+
+import _ "bunting.example/wqkv/internal/testsupport/rapidseed"

@@ -1,0 +1,3 @@
+package payment_test
+
+import _ "bunting.example/wqkv/internal/testsupport/rapidseed"
