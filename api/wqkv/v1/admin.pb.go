@@ -844,7 +844,9 @@ type NodeInfo struct {
 	// The data directory is a copy from the cluster cluster_id. The node serves only this call and AdmitNode.
 	IsUnadmittedCopy bool `protobuf:"varint,16,opt,name=is_unadmitted_copy,json=isUnadmittedCopy,proto3" json:"is_unadmitted_copy,omitempty"`
 	// Differs between the nodes that have had one name. Zero before Init, and from nodes of protocol version 4.
-	NodeId        uint64 `protobuf:"fixed64,21,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	NodeId uint64 `protobuf:"fixed64,21,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The monotonic clock of the process boot_id, on which the deadline of a recovery command is given. Nodes up to commit cc1d362a omit it.
+	UptimeNs      int64 `protobuf:"varint,30,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1001,6 +1003,13 @@ func (x *NodeInfo) GetIsUnadmittedCopy() bool {
 func (x *NodeInfo) GetNodeId() uint64 {
 	if x != nil {
 		return x.NodeId
+	}
+	return 0
+}
+
+func (x *NodeInfo) GetUptimeNs() int64 {
+	if x != nil {
+		return x.UptimeNs
 	}
 	return 0
 }
@@ -4437,7 +4446,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x04form\x18\x01 \x01(\tR\x04form\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12!\n" +
 	"\fidle_seconds\x18\x03 \x01(\x01R\vidleSeconds\"\x14\n" +
-	"\x12GetNodeInfoRequest\"\xcb\x04\n" +
+	"\x12GetNodeInfoRequest\"\xe8\x04\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
@@ -4461,7 +4470,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"logDamaged\x12+\n" +
 	"\x11advertise_address\x18\x0f \x01(\tR\x10advertiseAddress\x12,\n" +
 	"\x12is_unadmitted_copy\x18\x10 \x01(\bR\x10isUnadmittedCopy\x12\x17\n" +
-	"\anode_id\x18\x15 \x01(\x06R\x06nodeId\"a\n" +
+	"\anode_id\x18\x15 \x01(\x06R\x06nodeId\x12\x1b\n" +
+	"\tuptime_ns\x18\x1e \x01(\x03R\buptimeNs\"a\n" +
 	"\vInitRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x124\n" +
 	"\bsettings\x18\x02 \x01(\v2\x18.wqkv.v1.ClusterSettingsR\bsettings\"\xf9\x02\n" +

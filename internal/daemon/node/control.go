@@ -13,6 +13,7 @@ import (
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/payment"
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/network/nodedeadline"
 )
 
 // pollInterval is the period at which operator commands check the engine for their effect.
@@ -39,6 +40,18 @@ func queryLoop[T any](ctx context.Context, n *Node, query func(*engine.Engine) (
 
 func (n *Node) runOnLoop(ctx context.Context, call func(*engine.Engine)) error {
 	_, err := queryLoop(ctx, n, func(e *engine.Engine) (struct{}, error) {
+		call(e)
+		return struct{}{}, nil
+	})
+	return err
+}
+
+// runBeforeDeadline is runOnLoop for an operator's declaration. It does not run call once ctx has ended.
+func (n *Node) runBeforeDeadline(ctx context.Context, call func(*engine.Engine)) error {
+	_, err := queryLoop(ctx, n, func(e *engine.Engine) (struct{}, error) {
+		if err := nodedeadline.CheckDeadline(ctx); err != nil {
+			return struct{}{}, err
+		}
 		call(e)
 		return struct{}{}, nil
 	})

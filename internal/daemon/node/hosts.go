@@ -21,6 +21,7 @@ import (
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/replica"
 	"bunting.example/wqkv/internal/daemon/storage"
+	"bunting.example/wqkv/internal/network/nodedeadline"
 )
 
 const (
@@ -138,9 +139,6 @@ func readHosts(path string) (hosts []host) {
 // fenceHosts removes the flush markers that earlier processes left in this boot. It returns a refusal if another host
 // remains. isRebootConfirmed fences the hosts that have the identifiers of this machine.
 func (n *Node) fenceHosts(isRebootConfirmed bool) (refusal error) {
-	if isVerified, _ := queryLoop(n.ctx, n, func(e *engine.Engine) (bool, error) { return e.IsDiskVerified(), nil }); isVerified {
-		return nil
-	}
 	n.updateHosts(func(current, earlier host) bool {
 		if current.isRebootOf(earlier) {
 			if !isRebootConfirmed && refusal == nil {
@@ -162,8 +160,14 @@ func (n *Node) fenceHosts(isRebootConfirmed bool) (refusal error) {
 
 // TrustDisk declares that the disks of the nodes that receive id were not rolled back.
 func (n *Node) TrustDisk(ctx context.Context, id replica.TrustID, fencing Fencing) error {
-	if err := n.fenceHosts(fencing != FenceNoHost); err != nil && fencing != FenceAllHosts {
+	isVerified, err := queryLoop(ctx, n, func(e *engine.Engine) (bool, error) { return e.IsDiskVerified(), nodedeadline.CheckDeadline(ctx) })
+	if err != nil {
 		return err
 	}
-	return n.runOnLoop(ctx, func(e *engine.Engine) { e.TrustDisk(id) })
+	if !isVerified {
+		if err := n.fenceHosts(fencing != FenceNoHost); err != nil && fencing != FenceAllHosts {
+			return err
+		}
+	}
+	return n.runBeforeDeadline(ctx, func(e *engine.Engine) { e.TrustDisk(id) })
 }

@@ -97,7 +97,7 @@ func (n *Node) watchLogDamage() {
 // With AcceptNoLoss, it returns ErrDamagedLog if the node knows better.
 func (n *Node) ClearLostState(ctx context.Context, acceptance LossAcceptance) error {
 	var refusal error
-	if err := n.runOnLoop(ctx, func(e *engine.Engine) {
+	if err := n.runBeforeDeadline(ctx, func(e *engine.Engine) {
 		n.noteWitnessedRollback(e)
 		if acceptance == AcceptMissingReplicas {
 			e.AcceptMissingReplicas()

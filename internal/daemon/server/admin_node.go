@@ -18,6 +18,7 @@ import (
 	"bunting.example/wqkv/internal/core/health"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/daemon/node"
+	"bunting.example/wqkv/internal/network/nodedeadline"
 )
 
 func (s *server) GetNodeInfo(context.Context, *connect.Request[wqkvv1.GetNodeInfoRequest]) (*connect.Response[wqkvv1.NodeInfo], error) {
@@ -30,6 +31,7 @@ func (c *Config) buildProcessInfo(bootID uint64, maxVersion protocol.Version) *w
 		Name: c.Name, Zone: c.Zone, Machine: c.Machine, Capacity: uint32(c.Capacity),
 		BootId: bootID, ClusterName: c.ClusterName, CpuCount: uint32(runtime.NumCPU()), AdvertiseAddress: c.AdvertiseAddress,
 		BinaryVersion: c.BinaryVersion, MaxProtocolVersion: uint32(maxVersion), UnixMs: time.Now().UnixMilli(),
+		UptimeNs: nodedeadline.ReadUptimeNs(),
 	}
 }
 
@@ -135,13 +137,18 @@ func convertCounters(counters engine.Counters) map[string]uint64 {
 }
 
 func (s *server) ClearLostState(ctx context.Context, request *connect.Request[wqkvv1.ClearLostStateRequest]) (*connect.Response[wqkvv1.ClearLostStateResponse], error) {
+	ctx, cancel, err := nodedeadline.ApplyDeadline(ctx, request, s.node.BootID())
+	if err != nil {
+		return nil, err
+	}
+	defer cancel()
 	switch name := request.Msg.Node; {
 	case request.Msg.AllNodes && name != "":
 		return nil, newError(connect.CodeInvalidArgument, "node and all_nodes are mutually exclusive")
 	case request.Msg.AllNodes:
 		return s.clearAllLostState(ctx, request.Msg.AcceptDamage)
 	case !s.isLocal(name):
-		return forwardRequest(ctx, s, name, wqkvv1connect.AdminClient.ClearLostState, request)
+		return forwardDeclaration(ctx, s, name, wqkvv1connect.AdminClient.ClearLostState, request)
 	}
 	if !request.Msg.AcceptDamage && request.Header().Get(replicasCheckedHeader) == "" {
 		awaitWitnesses(ctx, func() bool {

@@ -15,6 +15,7 @@ import (
 	"bunting.example/wqkv/internal/core/replica"
 	"bunting.example/wqkv/internal/daemon/node"
 	"bunting.example/wqkv/internal/monitoring/clusterstatus"
+	"bunting.example/wqkv/internal/network/nodedeadline"
 )
 
 func (s *server) TrustDisks(ctx context.Context, request *connect.Request[wqkvv1.TrustDisksRequest]) (*connect.Response[wqkvv1.TrustDisksResponse], error) {
@@ -31,6 +32,11 @@ func (s *server) TrustDisks(ctx context.Context, request *connect.Request[wqkvv1
 
 // GrantTrust is a method of its own, since a node of the previous release must not act on any part of it.
 func (s *server) GrantTrust(ctx context.Context, request *connect.Request[wqkvv1.GrantTrustRequest]) (*connect.Response[wqkvv1.TrustDisksResponse], error) {
+	ctx, cancel, err := nodedeadline.ApplyDeadline(ctx, request, s.node.BootID())
+	if err != nil {
+		return nil, err
+	}
+	defer cancel()
 	message := request.Msg
 	switch {
 	case (message.TrustId == 0) != (message.Node == ""):
@@ -38,7 +44,7 @@ func (s *server) GrantTrust(ctx context.Context, request *connect.Request[wqkvv1
 	case message.TrustId == 0:
 		return s.trustAllDisks(ctx, message.FencedNodes, message.Rebooted)
 	case !s.isLocal(message.Node):
-		return forwardRequest(ctx, s, message.Node, wqkvv1connect.AdminClient.GrantTrust, request)
+		return forwardDeclaration(ctx, s, message.Node, wqkvv1connect.AdminClient.GrantTrust, request)
 	}
 	fencing := node.FenceNoHost
 	if slices.Contains(message.FencedNodes, s.config.Name) {
@@ -78,8 +84,13 @@ func (s *server) trustAllDisks(ctx context.Context, fencedNodes []string, isRebo
 		if err != nil {
 			return nil, err
 		}
-		grant := &wqkvv1.GrantTrustRequest{Node: target.Name, TrustId: trustID, FencedNodes: fencedNodes, Rebooted: isRebooted}
-		_, err = s.GrantTrust(ctx, connect.NewRequest(grant))
+		grant := connect.NewRequest(&wqkvv1.GrantTrustRequest{Node: target.Name, TrustId: trustID, FencedNodes: fencedNodes, Rebooted: isRebooted})
+		if s.isLocal(target.Name) {
+			_, err = s.GrantTrust(ctx, grant)
+		} else {
+			// A node that is 800 ms slow has no time for the further round trip of forwardDeclaration.
+			_, err = forwardRequest(ctx, s, target.Name, nodedeadline.WrapMethod(wqkvv1connect.AdminClient.GrantTrust, status.Msg.Info), grant)
+		}
 		return status.Msg, err
 	})
 	response := &wqkvv1.TrustDisksResponse{}

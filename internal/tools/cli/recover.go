@@ -1,19 +1,34 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
+	"bunting.example/wqkv/internal/network/nodedeadline"
 )
 
 func newRecoverCommand() *cobra.Command {
 	return newParentCommand("recover", "Override automatic recovery", newClearLostStateCommand(), newTrustDisksCommand(), newResetLinksCommand(), newDropFileCommand())
+}
+
+// sendDeclaration is callAdmin for a request that must have no effect once the command has ended.
+func sendDeclaration[Request, Response any](ctx context.Context, flags *clientFlags, method adminMethod[Request, Response], request *Request) (*Response, error) {
+	callWithDeadline := func(admin wqkvv1connect.AdminClient, ctx context.Context, request *connect.Request[Request]) (*connect.Response[Response], error) {
+		info, err := admin.GetNodeInfo(ctx, connect.NewRequest(&wqkvv1.GetNodeInfoRequest{}))
+		if err != nil {
+			return nil, err
+		}
+		return nodedeadline.WrapMethod(method, info.Msg)(admin, ctx, request)
+	}
+	return callAdmin(ctx, flags, callWithDeadline, request)
 }
 
 func newTrustDisksCommand() *cobra.Command {
@@ -41,7 +56,7 @@ For a node that has moved, reboot or power off the earlier machine, then name th
 	isRebooted := command.Flags().Bool("rebooted", false, "declare that no machine of the cluster is a clone whose original is still on")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		request := &wqkvv1.GrantTrustRequest{FencedNodes: *fencedNodes, Rebooted: *isRebooted}
-		response, err := callAdmin(command.Context(), flags, wqkvv1connect.AdminClient.GrantTrust, request)
+		response, err := sendDeclaration(command.Context(), flags, wqkvv1connect.AdminClient.GrantTrust, request)
 		if err != nil {
 			return err
 		}
@@ -91,7 +106,7 @@ directories by copy. If a directory is in fact old or incomplete, acknowledged w
 				return newUsageError("NODE is empty")
 			}
 		}
-		response, err := callAdmin(command.Context(), flags, wqkvv1connect.AdminClient.ClearLostState, request)
+		response, err := sendDeclaration(command.Context(), flags, wqkvv1connect.AdminClient.ClearLostState, request)
 		if err != nil {
 			return err
 		}
