@@ -19,17 +19,17 @@ func init() {
 		},
 		{
 			name: "capture_ignores_expires_at", file: "core/payment/expires_at.go",
-			original: "return l.expiresAtMs - now.LatestMs", replacement: "return 1",
+			original: "return l.expiresAtMs - now.CaptureMs", replacement: "return 1",
 			testPackage: "core/engine", testName: "TestJumpOfAllClocksPastExpiresAtRefusesCaptureAndExpiresNothing",
 		},
 		{
-			name: "capture_ignores_second_latest_clock", file: "core/engine/wall_time.go",
-			original: "max(h.clock.upperBoundMs, h.clock.secondLatestMs)", replacement: "h.clock.upperBoundMs",
+			name: "capture_ignores_second_latest_clock", file: "core/engine/capture_clock.go",
+			original: "max(c.upperIndex, len(c.offsets)-2)", replacement: "c.upperIndex",
 			testPackage: "core/engine", testName: "TestTwoRightClocksPreventLateCaptureAfterPowerLoss",
 		},
 		{
-			name: "one_fast_clock_refuses_capture", file: "core/engine/wall_time.go",
-			original: "h.clock.secondLatestMs", replacement: "h.clock.fastestMs",
+			name: "one_fast_clock_refuses_capture", file: "core/engine/capture_clock.go",
+			original: "len(c.offsets)-2)", replacement: "len(c.offsets)-1)",
 			testPackage: "core/engine", testName: "TestOneFastClockRefusesNoCaptureAfterPowerLoss",
 		},
 		{
@@ -54,7 +54,7 @@ func init() {
 		},
 		{
 			name: "second_outage_lowers_expires_at", file: "core/payment/expires_at.go",
-			original: "open.epoch == s.clock.epoch && ", replacement: "",
+			original: " || open.epoch != c.epoch", replacement: "",
 			testPackage: "core/engine", testName: "TestNoHoldIsCapturedLateAfterUncountedOutage",
 		},
 		{

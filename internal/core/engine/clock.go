@@ -54,6 +54,7 @@ type clusterClock struct {
 	// isAgreedTimeInherited means that admission and expiry are an earlier process's.
 	isAgreedTimeInherited bool
 	readingCutoff         readingCutoff
+	capture               captureClock
 }
 
 // readingCutoff is the time before which a peer must not have fallen silent for its clock to count. A pause of this process
@@ -112,6 +113,7 @@ func (c *clusterClock) computeNarrowedBounds() (lowerMs, upperMs int64) {
 func (e *Engine) updateClock() {
 	ownOffsetMs := e.now.UnixMs - e.now.Monotonic.Milliseconds()
 	offsets := append(e.scratch.clocks[:0], ownOffsetMs)
+	e.clock.capture.offsets = append(e.clock.capture.offsets[:0], ownOffsetMs)
 	cutoff := e.clock.readingCutoff.updateCutoff(e.now.Monotonic)
 	for _, known := range e.peerList {
 		// An unreachable peer's last reading would outvote clocks that were corrected since.
@@ -119,6 +121,7 @@ func (e *Engine) updateClock() {
 			// A reading is behind by its delay, which is at most the round trip. Within that, this node's clock decides.
 			offsetMs := e.getPeerClocks(known).unixOffsetMs
 			offsets = append(offsets, min(max(ownOffsetMs, offsetMs), offsetMs+known.health.RoundTrip.Milliseconds()))
+			e.clock.capture.offsets = append(e.clock.capture.offsets, e.computeLatestOffsetMs(known, ownOffsetMs))
 		}
 	}
 	if len(e.clock.peers) > len(e.peerList) {
@@ -136,6 +139,8 @@ func (e *Engine) updateClock() {
 	// The silent nodes may have the right clocks, so the wrong minority is counted among all nodes.
 	upperIndex := min(max(len(e.peerList), len(offsets))/2, len(offsets)-1)
 	e.clock.lowerBoundMs, e.clock.upperBoundMs = offsets[len(offsets)-1-upperIndex], offsets[upperIndex]
+	slices.Sort(e.clock.capture.offsets)
+	e.clock.capture.upperIndex = upperIndex
 	if e.clusterMap != nil && len(offsets) >= 3 && 2*len(offsets) > len(e.peerList)+1 {
 		e.clock.narrowedLowerMs, e.clock.narrowedUpperMs = e.clock.computeNarrowedBounds()
 		e.clock.isNarrowed = true

@@ -12,12 +12,16 @@ import (
 // It returns 1 s before that time.
 func startWithEarlyExpiresAt(t *testing.T) (c *paymentCluster, expiresAtMs int64) {
 	c = startPaymentCluster(t)
+	return c, c.openHoldWithEarlyExpiresAt()
+}
+
+func (c *paymentCluster) openHoldWithEarlyExpiresAt() (expiresAtMs int64) {
 	c.setWallClockErrors(-3*time.Second, allNodes...)
 	c.Advance(settleDelay)
 	expiresAtMs = c.ExpectStatus(c.submitByKey(1, c.buildHold("a", time.Minute)), command.StatusOK).ExpiresAtMs
 	c.setWallClockErrors(0, allNodes...)
 	c.Advance(time.Duration(expiresAtMs-c.getUnixMs())*time.Millisecond - time.Second)
-	return c, expiresAtMs
+	return expiresAtMs
 }
 
 // The readings are behind from the first late one until the measured round trip has risen, so the onset varies.

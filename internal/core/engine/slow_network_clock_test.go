@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,19 +9,28 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/planner"
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
 // runWithNetworkDelay runs the cluster for duration, and calls afterStep after each step. Every frame takes
 // delay, and those that are in flight at the end are lost.
 func (c *cluster) runWithNetworkDelay(delay, duration time.Duration, afterStep func()) {
+	c.runWithSlowSenders(allNodes, delay, duration, afterStep)
+}
+
+// runWithSlowSenders is runWithNetworkDelay for only the frames of senders.
+func (c *cluster) runWithSlowSenders(senders []quorum.NodeID, delay, duration time.Duration, afterStep func()) {
 	type delayedFrame struct {
 		frame
 		arrivalTime time.Duration
 	}
 	var queue []delayedFrame
 	c.intercept = func(sent frame) bool {
-		queue = append(queue, delayedFrame{sent, c.Now + delay})
-		return true
+		isDelayed := slices.Contains(senders, sent.from)
+		if isDelayed {
+			queue = append(queue, delayedFrame{sent, c.Now + delay})
+		}
+		return isDelayed
 	}
 	for endTime := c.Now + duration; c.Now < endTime; c.Advance(stepInterval) {
 		for len(queue) > 0 && queue[0].arrivalTime <= c.Now {

@@ -18,10 +18,10 @@ func (h *replicaHost) ReadWallTime() shard.ClusterTime {
 	nowMs := h.now.Monotonic.Milliseconds()
 	lowerMs, upperMs := h.clock.computeNarrowedBounds()
 	wall := payment.WallTime{
-		EarliestMs: nowMs + lowerMs,
-		LatestMs:   nowMs + upperMs,
-		// What the node knew before an outage may no longer hold, so this is not narrowed.
-		LatestAfterOutageMs: nowMs + max(h.clock.upperBoundMs, h.clock.secondLatestMs),
+		EarliestMs:          nowMs + lowerMs,
+		LatestMs:            nowMs + upperMs,
+		LatestAfterOutageMs: nowMs + h.clock.capture.getOffsetAfterOutageMs(),
+		CaptureMs:           nowMs + h.clock.getCaptureOffsetMs(),
 		OwnMs:               h.now.UnixMs,
 	}
 	if !h.clock.isAgreedForExpiry {

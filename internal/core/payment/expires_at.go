@@ -21,9 +21,6 @@ const (
 	maxWallClockLagMs = 60_000
 	// maxUncorrectedErrorMs keeps the jitter of clock readings from changing an expires_at.
 	maxUncorrectedErrorMs = 100
-	// maxReadingDelayMs is the lead of a node's clock that a delay of its peers' readings can explain.
-	// It is also how early one fast leader can refuse a Capture.
-	maxReadingDelayMs = 500
 	// overdueTimeoutMs is the timeout with which a backup has a hold that is due.
 	overdueTimeoutMs = 1
 	// overdueExpiresAtMs is before every wall time.
@@ -40,21 +37,13 @@ const earlierEpoch clockEpoch = math.MaxUint32
 // WallTime bounds the present Unix time by the nodes' wall clocks. The bounds hold while most of those are right.
 type WallTime struct {
 	EarliestMs, LatestMs int64
-	// LatestAfterOutageMs is at least LatestMs, and holds while any two of the clocks that answer are right.
+	// CaptureMs is like LatestMs, but no delay of the peers' readings puts it behind. A fast node can put it ahead just after its start.
+	CaptureMs int64
+	// LatestAfterOutageMs is at least CaptureMs, and holds while any two of the clocks that answer are right.
 	// It is for the holds that only wall clocks protect, since a wrong minority can raise it.
 	LatestAfterOutageMs int64
 	// OwnMs is this node's clock, the only one that is read without a delay.
 	OwnMs int64
-}
-
-// IncludeOwnClock raises the upper bounds to OwnMs, unless that is too far ahead to be right.
-// Messages that are later than the usual round trip put the bounds behind even if every clock is right.
-func (t WallTime) IncludeOwnClock() WallTime {
-	if t.OwnMs-t.LatestMs <= maxReadingDelayMs {
-		t.LatestMs = max(t.LatestMs, t.OwnMs)
-		t.LatestAfterOutageMs = max(t.LatestAfterOutageMs, t.OwnMs)
-	}
-	return t
 }
 
 // captureLimit ends the time in which a hold can be captured.
@@ -104,22 +93,32 @@ func (s *State) dateHolds(offsetMs int64) {
 	}
 }
 
-// correctLateHolds ends an epoch, and lowers the expiresAtMs of its holds to the end of their timeout by the wall clocks before the outage.
-// If those were fast when a hold opened and were corrected since, the outage could hide the error from every later check.
+// correctLateHolds ends an epoch, and gives each hold the result of boundExpiresAtMs.
 // Without an outage the shard's clock bounds the Capture, so clocks that are slow for a while shorten no hold.
 func (s *State) correctLateHolds() {
-	if s.clock.wallOffsetMs == 0 {
-		return
-	}
 	for _, open := range s.holds.byDeadline {
-		timeoutEndMs := max(open.deadlineMs+s.clock.wallOffsetMs, overdueExpiresAtMs)
-		// After an earlier outage deadlineMs is late, and a lower expiresAtMs would hide that the clocks were set back.
-		if open.epoch == s.clock.epoch && open.expiresAtMs > timeoutEndMs+maxUncorrectedErrorMs {
+		expiresAtMs := s.clock.boundExpiresAtMs(open)
+		if expiresAtMs != open.expiresAtMs {
 			corrected := *open
-			corrected.expiresAtMs = timeoutEndMs
+			corrected.expiresAtMs = expiresAtMs
 			s.holds.replaceHold(open, &corrected)
 		}
 	}
+}
+
+// boundExpiresAtMs returns the expiresAtMs that open must have during unmeasured time, which is an outage or the time in a backup.
+// That is at most the end of its timeout by the wall clocks of the last Advance. If those were fast when the hold opened
+// and were corrected since, the unmeasured time could hide the error from every later check.
+func (c *holdClock) boundExpiresAtMs(open *hold) int64 {
+	// After an earlier outage deadlineMs is late, and a lower expiresAtMs would hide that the clocks were set back.
+	if c.wallOffsetMs == 0 || open.epoch != c.epoch {
+		return open.expiresAtMs
+	}
+	timeoutEndMs := max(open.deadlineMs+c.wallOffsetMs, overdueExpiresAtMs)
+	if open.expiresAtMs > timeoutEndMs+maxUncorrectedErrorMs {
+		return timeoutEndMs
+	}
+	return open.expiresAtMs
 }
 
 func (h *hold) setCaptureLimit(limit captureLimit, epoch clockEpoch) {
@@ -138,7 +137,7 @@ func (l captureLimit) measureCaptureTimeMs(now WallTime, maxRemainingMs int64) i
 	case l.expiresAtMs == 0:
 		return maxRemainingMs
 	case !l.spansOutage:
-		return l.expiresAtMs - now.LatestMs
+		return l.expiresAtMs - now.CaptureMs
 	case l.expiresAtMs-now.LatestAfterOutageMs > maxRemainingMs+maxWallClockLagMs:
 		return 0 // less has passed than the shard has measured, so the clocks were set back, and bound nothing
 	}

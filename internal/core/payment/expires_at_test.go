@@ -55,7 +55,7 @@ func (s *holdShard) checkCapture(now payment.WallTime) (result command.Result) {
 }
 
 func buildWallTime(unixMs int64) payment.WallTime {
-	return payment.WallTime{EarliestMs: unixMs, LatestMs: unixMs, LatestAfterOutageMs: unixMs}
+	return payment.WallTime{EarliestMs: unixMs, LatestMs: unixMs, CaptureMs: unixMs, LatestAfterOutageMs: unixMs}
 }
 
 // expectCaptureLimit requires that expectedMs is the first wall time at which the Capture is refused.
@@ -96,7 +96,7 @@ func TestStoredHoldGetsExpiresAtFromBeforeItsGap(t *testing.T) {
 	s.expectCaptureLimit(openedAtMs + holdTimeoutMs)
 	s.raiseVersion(command.WallTime{UnixMs: openedAtMs + 2*uncertaintyMs})
 	s.expectCaptureLimit(openedAtMs + holdTimeoutMs)
-	if s.checkCapture(payment.WallTime{LatestMs: openedAtMs + uncertaintyMs, LatestAfterOutageMs: openedAtMs + holdTimeoutMs}).Status == command.StatusOK {
+	if s.checkCapture(payment.WallTime{CaptureMs: openedAtMs + uncertaintyMs, LatestAfterOutageMs: openedAtMs + holdTimeoutMs}).Status == command.StatusOK {
 		t.Error("the Capture is admitted although two clocks have reached expires_at, expected the gap to count as an outage")
 	}
 }
@@ -112,7 +112,7 @@ func TestSecondLatestClockCountsOnlyAfterOutage(t *testing.T) {
 	s := openOldHold(t, true)
 	s.advanceClock(command.WallTime{UnixMs: openedAtMs})
 	s.raiseVersion(command.WallTime{UnixMs: openedAtMs})
-	now := payment.WallTime{EarliestMs: openedAtMs, LatestMs: openedAtMs, LatestAfterOutageMs: openedAtMs + holdTimeoutMs}
+	now := payment.WallTime{EarliestMs: openedAtMs, LatestMs: openedAtMs, CaptureMs: openedAtMs, LatestAfterOutageMs: openedAtMs + holdTimeoutMs}
 	withoutOutage := s.checkCapture(now).Status
 	s.advanceClock(command.WallTime{UnixMs: openedAtMs, MayFollowGap: true})
 	if afterOutage := s.checkCapture(now).Status; withoutOutage != command.StatusOK || afterOutage != command.StatusUnavailable {

@@ -1,7 +1,7 @@
 package payment
 
 // The backup records of holds. A restored hold starts again with the rest of its timeout by the source's monotonic
-// clocks, so it never expires early. Its expires_at stays, so the time until the restore admits no late Capture.
+// clocks, so it never expires early. Its expires_at never rises, so the time until the restore admits no late Capture.
 
 import (
 	"slices"
@@ -33,6 +33,8 @@ func (s *View) YieldHoldRecords(yield func(stateformat.Record) bool, options Rec
 			restarted.legacyMarginMs = open.legacyMarginMs
 		case options.OmitsExpiresAt:
 			restarted.legacyMarginMs = s.computeMarginMs(open, limit, restarted.timeoutMs, options)
+		case open.expiresAtMs != 0:
+			restarted.expiresAtMs = s.clock.boundExpiresAtMs(open)
 		default:
 			restarted.expiresAtMs = limit.expiresAtMs
 		}

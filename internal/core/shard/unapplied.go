@@ -106,3 +106,18 @@ func (s *Shard) findLastWriteInScan(body []byte) uint64 {
 	}
 	return 0
 }
+
+// hasUnappliedHold reports whether an unapplied entry may open the hold with requestID on the key with keyHash.
+func (s *Shard) hasUnappliedHold(keyHash uint64, requestID command.RequestID) bool {
+	var logged command.Command
+	for index := s.findLastWrite(keyHash); index > s.GetAppliedIndex(); index-- {
+		payload, isCommand := s.replica.GetLog().GetCommand(index)
+		if !isCommand || command.PeekKind(payload) != command.Transfer {
+			continue
+		}
+		if logged.Decode(payload) != nil || logged.RequestID == requestID && logged.Transfer.HoldTimeoutMs > 0 {
+			return true
+		}
+	}
+	return false
+}

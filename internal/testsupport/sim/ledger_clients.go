@@ -51,6 +51,7 @@ type ledgerWorkload struct {
 // ledgerPayment is a Transfer, and what the committed logs have of it.
 type ledgerPayment struct {
 	*operation
+	captureWindow
 	legs []command.Leg
 	// capturedLegs are those of every Capture of a hold.
 	capturedLegs []command.Leg
@@ -249,6 +250,7 @@ func (c *cluster) buildLedgerResolve(subject *ledgerPayment) *operation {
 }
 
 func (c *cluster) buildLedgerClosing(subject *ledgerPayment, kind command.Kind) *operation {
+	subject.noteClosing(c, kind)
 	hold := &subject.command
 	closing := command.Command{Kind: kind, RequestID: hold.RequestID, Flags: hold.Flags & command.FlagIdempotencyKey, FirstSentMs: hold.FirstSentMs}
 	var amounts []int64

@@ -122,6 +122,7 @@ func (o *shardOracle) followLedgerEntry(request *command.Command, result *comman
 }
 
 func (o *shardOracle) followLedgerTransfer(subject *ledgerPayment, request *command.Command, result *command.Result) {
+	subject.followHold(request, result)
 	switch {
 	case result.Refusal == command.RefusalTransferPending:
 		o.followLinkDebit(subject, subject.legs[0])
@@ -263,6 +264,7 @@ func (p *ledgerPayment) recordCapture() {
 	if p.isReturned {
 		failf("exactly-once: hold %v is captured after its return was reported", p.command.RequestID)
 	}
+	p.checkCaptureTime(p.key.shard.cluster)
 	p.isCaptured = true
 	p.key.shard.cluster.count("ledger: hold captured")
 }

@@ -37,6 +37,7 @@ const (
 // payment is a Transfer, and its state in the committed logs. Its amount is unique in the run.
 type payment struct {
 	*operation
+	captureWindow
 	to *key
 	// heldAt is when a hold was committed.
 	startTime, heldAt time.Duration
@@ -114,6 +115,7 @@ func (c *cluster) startPayment() {
 }
 
 func (c *cluster) buildFollowUp(subject *payment, kind command.Kind) *operation {
+	subject.noteClosing(c, kind)
 	request := command.Command{Kind: kind, RequestID: subject.command.RequestID, Flags: subject.command.Flags}
 	if !c.drawPercent(c.undatedPercent) {
 		request.FirstSentMs = subject.command.FirstSentMs
