@@ -50,10 +50,6 @@ func init() {
 			original: "isClosed || first.IsHold ||", replacement: "isClosed ||",
 		},
 		{
-			name: "old_backup_has_hold_mark", file: "core/kv/backup_records.go", testName: "TestOutcomeOfHoldHasNoMarkInFormatVersion4",
-			original: "decoded.First.IsHold = false", replacement: "",
-		},
-		{
 			name: "closed_earlier_hold_refuses_its_resend", file: "core/outcome/digest.go", testName: "TestUnkeyedRecordAnswersNoOtherKey",
 			original: "return !mayBeEarlierHold ||", replacement: "return true || !mayBeEarlierHold ||",
 		},

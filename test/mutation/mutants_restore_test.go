@@ -38,11 +38,6 @@ func init() {
 			testPackage: "tools/backup", testName: "TestEachOfTheMostShardsHasItsOwnStream",
 		},
 		{
-			name: "old_backup_gets_mark_of_hold", file: "core/outcome/request_outcomes.go",
-			original: "first.IsHold = false", replacement: "",
-			testPackage: "daemon/server", testName: "TestOldCommandGetsNoMarkInRequestOutcomeOfHold",
-		},
-		{
 			name: "backup_evicts_another_backup", file: "core/kv/savepoints.go",
 			original: "return len(c.backupLeaseIDs) == 0", replacement: "return true",
 			testPackage: "core/kv", testName: "TestExportsCannotKeepBackupFromItsSavepoint",

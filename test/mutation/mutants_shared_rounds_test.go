@@ -4,8 +4,8 @@ func init() {
 	mutants = append(mutants,
 		mutant{
 			name: "shared_round_below_version_5", file: "core/replica/shared_rounds.go",
-			original: "s.env.ProtocolVersion < protocol.Version5", replacement: "s.env.ProtocolVersion < protocol.Version4",
-			testPackage: "core/engine", testName: "TestShardsShareOneReadRoundFromVersion5",
+			original: "s.env.ProtocolVersion < protocol.Version6", replacement: "s.env.ProtocolVersion < protocol.Version5",
+			testPackage: "core/engine", testName: "TestShardsShareOneReadRoundFromVersion6",
 		},
 		mutant{
 			name: "shared_round_counts_earlier_reply", file: "core/replica/shared_rounds.go",

@@ -843,7 +843,7 @@ type NodeInfo struct {
 	AdvertiseAddress string `protobuf:"bytes,15,opt,name=advertise_address,json=advertiseAddress,proto3" json:"advertise_address,omitempty"`
 	// The data directory is a copy from the cluster cluster_id. The node serves only this call and AdmitNode.
 	IsUnadmittedCopy bool `protobuf:"varint,16,opt,name=is_unadmitted_copy,json=isUnadmittedCopy,proto3" json:"is_unadmitted_copy,omitempty"`
-	// Differs between the nodes that have had one name. Zero before Init, and from nodes of protocol version 4.
+	// Differs between the nodes that have had one name. Zero before Init, and from nodes of protocol version 5.
 	NodeId uint64 `protobuf:"fixed64,21,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// The monotonic clock of the process boot_id, on which the deadline of a recovery command is given. Nodes up to commit cc1d362a omit it.
 	UptimeNs      int64 `protobuf:"varint,30,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"`
@@ -2522,7 +2522,7 @@ type ClusterStatus struct {
 	ShardsRefusingData []uint32 `protobuf:"varint,46,rep,packed,name=shards_refusing_data,json=shardsRefusingData,proto3" json:"shards_refusing_data,omitempty"`
 	// By zone name. Empty if every shard that leads a quorum survives the loss of any one zone.
 	CriticalZones []*CriticalZone `protobuf:"bytes,47,rep,name=critical_zones,json=criticalZones,proto3" json:"critical_zones,omitempty"`
-	// False from a node of protocol version 4, whose critical_zones is always empty.
+	// False from a node of protocol version 5, whose critical_zones is always empty.
 	HasCriticalZones bool `protobuf:"varint,48,opt,name=has_critical_zones,json=hasCriticalZones,proto3" json:"has_critical_zones,omitempty"`
 	// The groups of the nodes that answered, if some have no working link to the others. The largest is first.
 	Partitions []*Partition `protobuf:"bytes,49,rep,name=partitions,proto3" json:"partitions,omitempty"`

@@ -139,8 +139,10 @@ type ReadShardRequest struct {
 	ReadsSecrets bool `protobuf:"varint,9,opt,name=reads_secrets,json=readsSecrets,proto3" json:"reads_secrets,omitempty"`
 	// The format version of the backup that the caller writes, or 0 for version 4. The node sends no record that needs a later one.
 	FormatVersion uint32 `protobuf:"varint,10,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The highest format version that the caller can write, or 0 below version 6. It exceeds format_version while the caller's map is older.
+	MaxFormatVersion uint32 `protobuf:"varint,11,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReadShardRequest) Reset() {
@@ -239,6 +241,13 @@ func (x *ReadShardRequest) GetReadsSecrets() bool {
 func (x *ReadShardRequest) GetFormatVersion() uint32 {
 	if x != nil {
 		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *ReadShardRequest) GetMaxFormatVersion() uint32 {
+	if x != nil {
+		return x.MaxFormatVersion
 	}
 	return 0
 }
@@ -615,7 +624,7 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\"+\n" +
 	"\x0fArchiveFilePart\x12\x18\n" +
-	"\acontent\x18\x01 \x01(\fR\acontent\"\xfd\x02\n" +
+	"\acontent\x18\x01 \x01(\fR\acontent\"\xab\x03\n" +
 	"\x10ReadShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x0fsnapshot_number\x18\x02 \x01(\x04R\x0esnapshotNumber\x12\x16\n" +
@@ -627,7 +636,8 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\x11reads_suspensions\x18\b \x01(\bR\x10readsSuspensions\x12#\n" +
 	"\rreads_secrets\x18\t \x01(\bR\freadsSecrets\x12%\n" +
 	"\x0eformat_version\x18\n" +
-	" \x01(\rR\rformatVersion\"\x9e\a\n" +
+	" \x01(\rR\rformatVersion\x12,\n" +
+	"\x12max_format_version\x18\v \x01(\rR\x10maxFormatVersion\"\x9e\a\n" +
 	"\tShardPart\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.wqkv.v1.EntryR\aentries\x12\x1f\n" +

@@ -42,7 +42,10 @@ type BeginImportArguments struct {
 func (a BeginImportArguments) BuildCommand() Command {
 	value := codec.AppendBool(codec.AppendUint64(nil, uint64(a.RunID)), a.IsInspection)
 	value = binary.AppendUvarint(value, a.ExpectedStartVersion)
-	return Command{Kind: BeginImport, Value: append(value, byte(a.Tracking))}
+	if a.Tracking != TrackingUnused { // protocol version 5 ends before this field
+		value = append(value, byte(a.Tracking))
+	}
+	return Command{Kind: BeginImport, Value: value}
 }
 
 // GetBeginImport returns the arguments of a BeginImport, and zeros for another kind.
@@ -56,10 +59,12 @@ func decodeBeginImport(value []byte) (BeginImportArguments, error) {
 		RunID:                ImportRunID(reader.Uint64()),
 		IsInspection:         reader.Bool(),
 		ExpectedStartVersion: reader.Uvarint(),
-		Tracking:             DeletionTracking(reader.Byte()),
 	}
-	if arguments.Tracking > TrackingEnds {
-		reader.Fail()
+	if reader.Len() > 0 {
+		arguments.Tracking = DeletionTracking(reader.Byte())
+		if arguments.Tracking != TrackingBegins && arguments.Tracking != TrackingEnds {
+			reader.Fail()
+		}
 	}
 	return arguments, reader.Finish()
 }

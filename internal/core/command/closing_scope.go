@@ -13,7 +13,7 @@ import (
 // MaxClosingScopeBytes bounds a ClosingScope.
 const MaxClosingScopeBytes = 32 << 10
 
-// ClosingScope limits the holds that a Capture or a Void may close. It needs protocol version 5. It is encoded as
+// ClosingScope limits the holds that a Capture or a Void may close. It needs protocol version 6. It is encoded as
 // a run of prefixes, each after a byte that says whether it covers payers too. An empty scope is no limit.
 type ClosingScope []byte
 

@@ -14,7 +14,7 @@ const (
 	// FlagSmallOutcome keeps the key's value out of the stored outcome of a rejected Put. The leader sets it.
 	FlagSmallOutcome Flags = 1 << 5
 	// FlagZeroMinimum means that the caller of a Transfer has passed a min_balance of 0. It shares the bit of a Put's
-	// flag, which no fingerprint covers, because protocol version 4 could not tell that minimum from none.
+	// flag, which no fingerprint covers, because protocol version 5 could not tell that minimum from none.
 	FlagZeroMinimum = FlagSmallOutcome
 	// FlagDefaultMinimum makes an Add that is no debit ignore MinBalance.
 	FlagDefaultMinimum Flags = 1 << 6

@@ -37,7 +37,10 @@ const (
 	AbsentUnspecified AbsentPolicy = iota
 	// AbsentRefused gives ReasonPossiblyDeleted.
 	AbsentRefused
+	// AbsentAlwaysCreated creates the key, even if a client has deleted it during the run. Protocol version 5 has no better way.
+	AbsentAlwaysCreated
 	// AbsentCreated creates the key if the shard tracks deletions for the run with TrackedStartVersion, and otherwise equals AbsentRefused.
+	// It needs protocol version 6.
 	AbsentCreated
 )
 
@@ -87,7 +90,7 @@ func (a *ImportArguments) readTrailer(reader *codec.Reader) {
 	a.MaxVersion = reader.Uvarint()
 	if a.Absent == AbsentCreated {
 		a.TrackedStartVersion = reader.Uvarint()
-	} else if a.Absent != AbsentRefused {
+	} else if a.Absent != AbsentRefused && a.Absent != AbsentAlwaysCreated {
 		reader.Fail()
 	}
 	if reader.Len() > 0 {
@@ -119,7 +122,7 @@ func (a *ImportArguments) validate(value []byte) error {
 		return nil
 	}
 	if a.Absent == AbsentUnspecified || a.BackupID != 0 {
-		return errors.New("an account can be imported only at protocol version 5, and not by a restore")
+		return errors.New("an account can be imported only with a policy for missing keys, and not by a restore")
 	}
 	_, err := DecodeImportedAccount(value)
 	return err

@@ -163,24 +163,24 @@ var kinds = [...]kindInfo{
 	Release:  {name: "release", properties: isLeaderOnly | hasLengthPrefix},
 	Suspend:  {name: "suspend", properties: isLeaderOnly | preservesSnapshot | hasLengthPrefix},
 
-	Prepare: {name: "prepare", properties: needsLedger | isSettling | needsValidKey | preservesSnapshot | hasLengthPrefix, minVersion: protocol.Version5},
-	Finish:  {name: "finish", properties: needsLedger | isSettling | needsValidKey | hasLengthPrefix, minVersion: protocol.Version5},
-	Inquire: {name: "inquire", properties: needsLedger | isSettling | isShardWide | preservesSnapshot | hasLengthPrefix, minVersion: protocol.Version5},
+	Prepare: {name: "prepare", properties: needsLedger | isSettling | needsValidKey | preservesSnapshot | hasLengthPrefix, minVersion: protocol.Version6},
+	Finish:  {name: "finish", properties: needsLedger | isSettling | needsValidKey | hasLengthPrefix, minVersion: protocol.Version6},
+	Inquire: {name: "inquire", properties: needsLedger | isSettling | isShardWide | preservesSnapshot | hasLengthPrefix, minVersion: protocol.Version6},
 	SettleDecisions: {
-		name: "settle_decisions", properties: needsLedger | isLeaderOnly | preservesSnapshot | hasLengthPrefix, minVersion: protocol.Version5,
+		name: "settle_decisions", properties: needsLedger | isLeaderOnly | preservesSnapshot | hasLengthPrefix, minVersion: protocol.Version6,
 	},
-	SetDefaultAsset: {name: "set_default_asset", properties: needsLedger | isLeaderOnly | hasLengthPrefix, minVersion: protocol.Version5},
+	SetDefaultAsset: {name: "set_default_asset", properties: needsLedger | isLeaderOnly | hasLengthPrefix, minVersion: protocol.Version6},
 	CreateAccount: {
-		name: "create_account", properties: needsLedger | isWrite | isResolvable | hasLengthPrefix, minVersion: protocol.Version5,
+		name: "create_account", properties: needsLedger | isWrite | isResolvable | hasLengthPrefix, minVersion: protocol.Version6,
 		validate: validateCreateAccount,
 	},
 	UpdateAccount: {
-		name: "update_account", properties: needsLedger | isWrite | isResolvable | hasLengthPrefix, minVersion: protocol.Version5,
+		name: "update_account", properties: needsLedger | isWrite | isResolvable | hasLengthPrefix, minVersion: protocol.Version6,
 		validate: validateUpdateAccount,
 	},
-	GetAccount: {name: "get_account", properties: isRead | needsValidKey, minVersion: protocol.Version5, decode: checkNoArguments},
+	GetAccount: {name: "get_account", properties: isRead | needsValidKey, minVersion: protocol.Version6, decode: checkNoArguments},
 	ListHolds: {
-		name: "list_holds", properties: isRead | needsValidKey, minVersion: protocol.Version5,
+		name: "list_holds", properties: isRead | needsValidKey, minVersion: protocol.Version6,
 		decode: adaptDecoder(decodeListHolds), validate: validateListHolds,
 	},
 

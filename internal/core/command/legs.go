@@ -267,7 +267,7 @@ func (f FailedLeg) isRefund(reason Reason) bool {
 // failedLegValues lets a Result carry a FailedLeg without an allocation.
 var failedLegValues = [MaxLegs + 1]byte{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16}
 
-// SetFailedLeg completes the rejection of a payment. It uses Value, so that clients of protocol version 4 can decode r.
+// SetFailedLeg completes the rejection of a payment. It uses Value, so that clients of protocol version 5 can decode r.
 func (r *Result) SetFailedLeg(failed FailedLeg) {
 	if failed != 0 {
 		r.Value = failedLegValues[failed : failed+1 : failed+1]

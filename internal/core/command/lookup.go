@@ -88,7 +88,11 @@ type LookupAnswer struct {
 
 // BuildResult returns the result that carries a. Its status is OK in every state.
 func (a LookupAnswer) BuildResult() Result {
-	return Result{Value: []byte{byte(a.State), byte(a.FailedLeg)}, Reason: a.Reason, Version: a.Version, Balance: a.Balance, ExpiresAtMs: a.ExpiresAtMs}
+	value := []byte{byte(a.State)}
+	if a.FailedLeg != 0 {
+		value = append(value, byte(a.FailedLeg))
+	}
+	return Result{Value: value, Reason: a.Reason, Version: a.Version, Balance: a.Balance, ExpiresAtMs: a.ExpiresAtMs}
 }
 
 // GetLookupAnswer undoes LookupAnswer.BuildResult.

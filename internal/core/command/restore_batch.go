@@ -8,6 +8,7 @@ package command
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/zeebo/xxh3"
 
@@ -29,6 +30,11 @@ const maxRestoreStreamBytes = 3
 // ReadRestoreStream reads a uvarint.
 func ReadRestoreStream(reader *codec.Reader) RestoreStream {
 	return RestoreStream(reader.Count(1<<(7*maxRestoreStreamBytes) - 1))
+}
+
+// hasWideStream reports whether a names a stream above those of protocol version 5, which have 16 bits.
+func (a *RestoreArguments) hasWideStream() bool {
+	return a.Step == RestoreChainedRecords && ReadRestoreStream(new(codec.NewReader(a.Records))) > math.MaxUint16
 }
 
 // RestoreCursor identifies the batches of a stream so far. It is 0 before the first.

@@ -78,7 +78,7 @@ const (
 	ReasonExpired
 )
 
-// These reasons concern accounts, and need protocol version 5.
+// These reasons concern accounts, and need protocol version 6.
 const (
 	// ReasonAssetMismatch rejects a leg whose two keys have different assets.
 	ReasonAssetMismatch Reason = iota + 104

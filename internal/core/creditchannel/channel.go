@@ -20,7 +20,7 @@ import (
 	"bunting.example/wqkv/internal/core/replica"
 )
 
-// These kinds need protocol version 5. The payload is a frame of a client's session.
+// These kinds need protocol version 6. The payload is a frame of a client's session.
 const (
 	RequestMessage  replica.MessageKind = 90
 	ResponseMessage replica.MessageKind = 91

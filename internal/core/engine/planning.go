@@ -48,7 +48,7 @@ func (e *Engine) SetResources(busyPercent uint8, freeBytes uint64) {
 
 // RecordSteal reports the share of the CPU time that the machine needed during elapsed, and that its host withheld.
 func (e *Engine) RecordSteal(share float64, elapsed time.Duration) {
-	if e.env.ProtocolVersion >= protocol.Version5 {
+	if e.env.ProtocolVersion >= protocol.Version6 {
 		e.monitor.RecordSteal(share, elapsed, e.now.Monotonic)
 	}
 }

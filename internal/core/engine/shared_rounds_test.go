@@ -46,10 +46,10 @@ func (c *cluster) expectAnswered(reads ...*scripted.Request) {
 	}
 }
 
-func TestShardsShareOneReadRoundFromVersion5(t *testing.T) {
+func TestShardsShareOneReadRoundFromVersion6(t *testing.T) {
 	t.Parallel()
 	const shardCount = 20
-	for version, expectedRoundCount := range map[protocol.Version]int{protocol.Version4: shardCount, protocol.Version5: 1} {
+	for version, expectedRoundCount := range map[protocol.Version]int{protocol.Version5: shardCount, protocol.Version6: 1} {
 		c := createCluster(t)
 		c.clusterMap.ProtocolVersion = version
 		c.clusterMap.Shards = slices.Repeat([]placement.Shard{{Members: allNodes}}, shardCount)

@@ -39,7 +39,7 @@ type starvationState struct {
 }
 
 // RecordSteal takes the share, from 0 to 1, of the CPU time that this machine needed during elapsed and did not get.
-// The headers then report it, so every peer must support protocol.Version5.
+// The headers then report it, so every peer must support protocol.Version6.
 func (m *Monitor) RecordSteal(share float64, elapsed, now time.Duration) {
 	state, own := &m.starvation, &m.self.steal
 	state.averageShare += (share - state.averageShare) * float64(elapsed) / float64(elapsed+stealAverageTime)

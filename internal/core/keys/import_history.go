@@ -48,7 +48,7 @@ func (s *State) SuspectDeletions() { s.imports.lacksTombstones = s.imports.isEna
 // evaluateAbsentKey returns the reason not to create a missing key that has no tombstone.
 func (h *importHistory) evaluateAbsentKey(arguments *command.ImportArguments) command.Reason {
 	switch {
-	case arguments.BackupID != 0:
+	case arguments.BackupID != 0 || arguments.Absent == command.AbsentAlwaysCreated:
 	case arguments.Absent == command.AbsentCreated && h.deletions.containsRun(arguments.TrackedStartVersion):
 	case arguments.Absent != command.AbsentUnspecified && (h.lacksTombstones || !h.isEnabled):
 		return command.ReasonPossiblyDeleted

@@ -4,6 +4,7 @@
 package kv
 
 import (
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/history"
 	"bunting.example/wqkv/internal/core/keys"
@@ -98,8 +99,8 @@ func (s *Store) applyEntry(index uint64, logged *entry, result *command.Result) 
 	case !keys.IsWithinLimits(request.Key, request.Value) || len(request.Transfer.Destination) > command.MaxKeyBytes || request.CheckAnnotation() != nil ||
 		request.Kind == command.Fence && request.GetFence().VersionFloor > command.MaxVersionFloor:
 		result.SetError(command.StatusInvalid, "key, value or version floor exceeds its limit")
-	case s.legacy != nil && request.NeedsLedger():
-		refuseBeforeVersion5(result)
+	case s.version < protocol.Version6 && request.NeedsVersion6():
+		result.SetError(command.StatusUnavailable, "the shard has not reached protocol version 6 yet")
 	case request.Kind == command.SetDefaultAsset:
 		s.payments.GetLedger().ApplySetDefaultAsset(request.Value)
 	case request.Kind == command.Restore:

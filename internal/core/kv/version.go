@@ -54,11 +54,14 @@ func (s *Store) noteHistory() {
 
 // raiseVersion selects the rules of version, and converts nothing.
 func (s *Store) raiseVersion(version protocol.Version) {
+	if s.legacy != nil { // a second DropLegacyRules would forget that records may be unkeyed
+		s.legacy = nil
+		s.keys.EnableImportHistory()
+		s.outcomes.DropLegacyRules()
+		s.payments.DropLegacyRules()
+	}
 	s.version = version
-	s.legacy = nil
-	s.keys.EnableImportHistory()
-	s.outcomes.DropLegacyRules()
-	s.payments.DropLegacyRules()
+	s.payments.SetVersion(version)
 }
 
 // applySetVersion also runs during a restore. A repeat changes nothing.
@@ -69,7 +72,7 @@ func (s *Store) applySetVersion(index uint64, arguments command.SetVersionArgume
 	if s.version < protocol.Version5 {
 		s.convertToVersion5(arguments)
 	}
-	s.version = arguments.Version
+	s.raiseVersion(arguments.Version)
 	if s.hasHistory {
 		s.conversionIndex = index
 	}

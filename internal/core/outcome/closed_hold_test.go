@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/outcome"
 	"bunting.example/wqkv/internal/core/stateformat"
@@ -40,7 +41,11 @@ func TestLookupOfHoldWithoutItsClosingIsExpired(t *testing.T) {
 	})
 }
 
-func TestOutcomeOfHoldHasNoMarkInFormatVersion4(t *testing.T) {
+func TestOutcomeOfHoldHasNoMarkBeforeVersion6(t *testing.T) {
+	kvtest.RunAtVersion(t, protocol.Version5, checkHoldHasNoMark)
+}
+
+func checkHoldHasNoMark(t *testing.T) {
 	c := newTimedCluster(t)
 	hold := kvtest.WithKey("order", kvtest.BuildTransfer("a", "b", 1, 5000))
 	c.ExpectOutcome(hold, "applied")
@@ -56,7 +61,7 @@ func TestOutcomeOfHoldHasNoMarkInFormatVersion4(t *testing.T) {
 		outcomeCount++
 		first := outcome.ReadRecord(stateformat.OutcomeRecord, &reader).First
 		if first.IsHold {
-			t.Errorf("the record %+v has IsHold, which commit ef65440 would read as a rejection", first)
+			t.Errorf("the record %+v has IsHold, which commit cc1d362a would read as a rejection", first)
 		}
 	}
 	if outcomeCount < 2 {

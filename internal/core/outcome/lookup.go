@@ -129,7 +129,7 @@ func (s *State) HasClosing(id Identity) bool {
 }
 
 // RenewOutcome starts the retention of a retained outcome again. It needs no timestamp, since the first record has that.
-// It is for protocol version 5.
+// It is for protocol version 6.
 func (s *State) RenewOutcome(id Identity, first First) { s.addToTail(id, first, 0) }
 
 // RetainOutcome keeps first for idempotency_retention, whatever kind of identity digest has.

@@ -119,7 +119,7 @@ type First struct {
 	Fingerprint uint64
 	Reason      command.Reason
 	FailedLeg   command.FailedLeg
-	// IsHold marks the outcome of an applied Hold, which says nothing of the money without that of its closing. It needs protocol version 5.
+	// IsHold marks the outcome of an applied Hold, which says nothing of the money without that of its closing. It needs protocol version 6.
 	IsHold  bool
 	Version uint64
 	Balance int64
@@ -139,7 +139,7 @@ func (o First) FillResult(result *command.Result) {
 const (
 	// wideFingerprintBit, in the byte of the reason, announces the high half of the fingerprint. It needs protocol version 4.
 	wideFingerprintBit = 0x80
-	// failedLegMark, in place of the reason, announces the reason and FailedLeg after the fingerprint. It needs protocol version 5.
+	// failedLegMark, in place of the reason, announces the reason and FailedLeg after the fingerprint. It needs protocol version 6.
 	failedLegMark = 121
 	// holdMark, in place of the reason, stands for no reason and IsHold.
 	holdMark = 122

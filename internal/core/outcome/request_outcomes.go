@@ -41,16 +41,6 @@ func readRequestOutcome(reader *codec.Reader) (bucketNumber int64, stored stored
 	return bucketNumber, stored
 }
 
-// OmitHoldMark gives an element of IterateRequestOutcomes the form of protocol version 4, in place.
-func OmitHoldMark(encoded []byte) {
-	_, stored := readRequestOutcome(new(codec.NewReader(encoded)))
-	first := stored.decode()
-	if first.IsHold {
-		first.IsHold = false
-		copy(stored, appendOutcomePrefix(nil, stored.identity(), first, 0)) // the mark takes no byte of its own
-	}
-}
-
 // CutRequestOutcome splits a run of IterateRequestOutcomes after its first element.
 func CutRequestOutcome(data []byte) (first, rest []byte, err error) {
 	reader := codec.NewReader(data)

@@ -12,6 +12,7 @@ import (
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/base/invariant"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/history"
 	"bunting.example/wqkv/internal/core/keys"
@@ -195,7 +196,7 @@ func (s *State) closeHold(open *hold) {
 // buildHoldOutcome returns the record of the opening of open. It can outlive that of the closing, which is in another table or file.
 func (s *State) buildHoldOutcome(open *hold) outcome.First {
 	first := open.getOutcome()
-	first.IsHold = s.legacy == nil
+	first.IsHold = s.version >= protocol.Version6
 	return first
 }
 

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/keys"
 	"bunting.example/wqkv/internal/core/ledger"
@@ -27,6 +28,8 @@ type State struct {
 	// writtenOff lists the transfers in doubt that a reset has ended, until an operator acknowledges them. Views share it.
 	writtenOff []command.ReportedTransfer
 	clock      holdClock
+	// version is that of the shard, or 0 while legacy is set.
+	version protocol.Version
 	// legacy is nil from protocol version 5 on.
 	legacy LegacyRules
 	// scratch has the Value of the last result.

@@ -1,6 +1,7 @@
 package payment
 
 import (
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/outcome"
 )
@@ -21,6 +22,9 @@ type LegacyRules interface {
 
 // SetLegacyRules completes a new state, whose shard has not applied a SetVersion.
 func (s *State) SetLegacyRules(rules LegacyRules) { s.legacy = rules }
+
+// SetVersion selects the rules of version, which is at least protocol.Version5.
+func (s *State) SetVersion(version protocol.Version) { s.version = version }
 
 // DropLegacyRules makes the rules of protocol version 5 apply. It follows SetLegacyRules in a state that is converted or loaded.
 func (s *State) DropLegacyRules() { s.legacy = nil }

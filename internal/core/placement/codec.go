@@ -61,6 +61,8 @@ func (m *Map) EncodeFor(readerVersion protocol.Version) []byte {
 		dst = codec.AppendBool(dst, m.RequiresFirstSend)
 		dst = codec.AppendBool(dst, m.IsReadOnly)
 		dst = binary.AppendVarint(dst, int64(m.HistoryRetention))
+	}
+	if version >= protocol.Version6 {
 		dst = codec.AppendBytes(dst, m.DefaultAsset)
 	}
 	return dst
@@ -124,6 +126,8 @@ func Decode(data []byte) (*Map, error) {
 		m.RequiresFirstSend = reader.Bool()
 		m.IsReadOnly = reader.Bool()
 		m.HistoryRetention = time.Duration(reader.Varint())
+	}
+	if version >= protocol.Version6 {
 		m.DefaultAsset = string(reader.Bytes())
 	}
 	if m.Version == 0 || m.CountDataShards() < 1 || len(m.nodeIndex) != len(m.Nodes) || m.FindNode(0) != nil {

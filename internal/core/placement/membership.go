@@ -224,8 +224,8 @@ func (m *Map) assignNodeID(name string) (quorum.NodeID, error) {
 		if m.FindNode(id).State != Removed {
 			return 0, fmt.Errorf("node name %q is already in use", name)
 		}
-		if !m.Supports(protocol.Version5) {
-			return 0, fmt.Errorf("node name %q belongs to a removed node, and can be reused only after the upgrade to protocol version %d", name, protocol.Version5)
+		if !m.Supports(protocol.Version6) {
+			return 0, fmt.Errorf("node name %q belongs to a removed node, and can be reused only after the upgrade to protocol version %d", name, protocol.Version6)
 		}
 		id = DeriveNodeID(fmt.Sprintf("%s#%d", name, generation)) // no name contains '#'
 	}

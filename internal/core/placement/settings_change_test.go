@@ -74,7 +74,7 @@ func TestUnsafeChangesOfSettingsAreRefused(t *testing.T) {
 }
 
 func TestDefaultAssetIsSetOnce(t *testing.T) {
-	current := buildSettingsMap(t, protocol.Version4).RaiseProtocolVersion(protocol.Version5)
+	current := buildSettingsMap(t, protocol.Version4).RaiseProtocolVersion(protocol.Version6)
 	if _, err := changeSettings(current, "default_asset==USD"); err == nil {
 		t.Error("a malformed asset is accepted")
 	}

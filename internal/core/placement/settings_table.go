@@ -114,7 +114,7 @@ var settingTable = []Setting{
 		Name:        "default_asset",
 		Description: "the asset of every key that is no account; it can be set once",
 		GetValue:    func(m *Map) any { return m.DefaultAsset },
-		minVersion:  protocol.Version5,
+		minVersion:  protocol.Version6,
 		setValue: func(settings *Settings, text string) error {
 			if text == settings.DefaultAsset {
 				return nil

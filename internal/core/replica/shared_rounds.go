@@ -18,7 +18,7 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
-// These messages are between nodes, from protocol version 5. They have only RPCID and Payload.
+// These messages are between nodes, from protocol version 6. They have only RPCID and Payload.
 const (
 	// SharedReadRequest stands for a ReadRequest to each shard in Payload, a list of uvarints.
 	SharedReadRequest MessageKind = 84
@@ -101,7 +101,7 @@ func (s *SharedRounds) IsActive() bool { return len(s.inFlight) > 0 }
 // AddBarrier closes the open barrier of shard and adds it to this iteration's round. If it returns false, the replica needs a Flush instead.
 func (s *SharedRounds) AddBarrier(shard quorum.ShardID) bool {
 	r := s.env.replicas[shard]
-	if s.env.ProtocolVersion < protocol.Version5 || len(s.inFlight) == maxRoundsInFlight || !r.canShareRound() {
+	if s.env.ProtocolVersion < protocol.Version6 || len(s.inFlight) == maxRoundsInFlight || !r.canShareRound() {
 		return false
 	}
 	if s.open == nil {

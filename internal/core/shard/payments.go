@@ -73,7 +73,7 @@ func (s *Shard) proposeDefaultAsset() {
 	if s.env.DefaultAsset == "" || s.payments.isDefaultAssetLogged || !s.IsLeader() || s.GetShard() == quorum.SystemShard {
 		return
 	}
-	if s.getVersion() < protocol.Version5 || !s.canProposeChange() {
+	if s.getVersion() < protocol.Version6 || !s.canProposeChange() {
 		return
 	}
 	s.payments.isDefaultAssetLogged = true

@@ -35,7 +35,7 @@ const (
 	HistoryStartRecord RecordKind = 97
 )
 
-// These need protocol version 5.
+// These need protocol version 6.
 const (
 	// AccountRecord is a key with its length, and a command.Account.
 	AccountRecord RecordKind = 104

@@ -48,7 +48,8 @@ const (
 const (
 	MissingTombstonesSection SectionTag = 52
 	ImportRunSection         SectionTag = 53
-	TrackedRunSection        SectionTag = 54
+	// TrackedRunSection needs protocol version 6.
+	TrackedRunSection SectionTag = 54
 )
 
 // These sections have the archive of outcomes, from protocol version 5 on.
@@ -72,7 +73,7 @@ const (
 	HistoryTailSection    SectionTag = 99
 )
 
-// These sections have the payments with legs, from protocol version 5 on.
+// These sections have the payments with legs, from protocol version 6 on.
 const (
 	LedgerSection       SectionTag = 104
 	LedgerRecordSection SectionTag = 105

@@ -55,14 +55,14 @@ func newCreditCarrier(loop *eventLoop) *creditCarrier {
 func (l *eventLoop) SendCredit(destination quorum.ShardID, credit *command.Command) {
 	clusterMap := l.node.ClusterMap()
 	tag := carriedTag{delivery: credit.Credit.Delivery}
-	if credit.Kind == command.Credit && clusterMap != nil && clusterMap.Supports(protocol.Version5) {
+	if credit.Kind == command.Credit && clusterMap != nil && clusterMap.Supports(protocol.Version6) {
 		l.credits.channel.SendCredit(destination, credit, tag, l.iterationTime)
 	} else {
 		l.credits.SendByRouter(destination, credit, tag, false)
 	}
 }
 
-// SendPaymentStep implements engine.Host. Only a shard at protocol version 5 has steps.
+// SendPaymentStep implements engine.Host. Only a shard at protocol version 6 has steps.
 func (l *eventLoop) SendPaymentStep(tag coordinator.Tag, step *command.Command) {
 	l.credits.channel.SendCredit(tag.Destination, step, carriedTag{step: tag}, l.iterationTime)
 }

@@ -78,10 +78,11 @@ func isOldCommand(request *command.Command, senderVersion protocol.Version) bool
 		(request.Kind == command.Capture && request.Capture.Amount == 0 || request.Kind == command.Resolve && !request.HasResolvedWrite())
 }
 
-// KeepZeroMinimum makes the Transfer of a sender of protocol version 4 stop at 0 even if its first key is an account with an
+// KeepZeroMinimum makes the Transfer of a sender of protocol version 5 stop at 0 even if its first key is an account with an
 // overdraft. Such a sender encodes a min_balance of 0 like none, and promises that bound for both. body encodes request.
-func KeepZeroMinimum(request *command.Command, body []byte, senderVersion protocol.Version, clusterMap *placement.Map) {
-	if senderVersion < protocol.Version5 && request.Kind == command.Transfer && !request.HasMinBalance() && clusterMap.Supports(protocol.Version5) {
+// It does not consult the map, which may be older than the leader's. The rules of version 5 ignore the flag.
+func KeepZeroMinimum(request *command.Command, body []byte, senderVersion protocol.Version) {
+	if senderVersion < protocol.Version6 && request.Kind == command.Transfer && !request.HasMinBalance() {
 		request.SetMinBalance(0)
 		command.SetEncodedZeroMinimum(body)
 	}

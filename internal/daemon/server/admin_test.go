@@ -187,7 +187,7 @@ func exportKeys(t *testing.T, nodes []*testNode, memberIndex int) map[string]str
 	for shard := uint32(1); shard <= testShardCount; shard++ {
 		name := mustCall(t, nodes[0].admin.ShowShard, &wqkvv1.ShowShardRequest{Target: &wqkvv1.ShowShardRequest_Shard{Shard: shard}}).Members[memberIndex].Node
 		node := nodes[slices.IndexFunc(nodes, func(node *testNode) bool { return node.config.Name == name })]
-		stream, err := wqkvv1connect.NewSnapshotsClient(node.httpClient, node.url).ReadShard(t.Context(), connect.NewRequest(&wqkvv1.ReadShardRequest{Shard: shard, ReadsSecrets: true, FormatVersion: uint32(protocol.Version5)}))
+		stream, err := wqkvv1connect.NewSnapshotsClient(node.httpClient, node.url).ReadShard(t.Context(), connect.NewRequest(&wqkvv1.ReadShardRequest{Shard: shard, ReadsSecrets: true, FormatVersion: uint32(protocol.Latest)}))
 		requireNoError(t, err)
 		for stream.Receive() {
 			for _, entry := range stream.Msg().Entries {

@@ -16,21 +16,42 @@ import (
 	"bunting.example/wqkv/internal/core/payment"
 )
 
+const (
+	oldCommandRemedy = "upgrade the command to use the nodes' release"
+	// An old command retries every other code.
+	oldCommandCode = connect.CodePermissionDenied
+)
+
+// checkCallerReadsVersion6 is checkCallerFormat for a view of protocol version 6. No backup of it may have an earlier
+// format version: its outcomes and archive files can have marks that a cluster of version 5 would take for rejections.
+func checkCallerReadsVersion6(view *kv.View, request *wqkvv1.ReadShardRequest, isComplete bool) error {
+	isOldCommand := max(request.FormatVersion, request.MaxFormatVersion) < uint32(protocol.Version6)
+	switch {
+	case isOldCommand && isComplete:
+		return newError(oldCommandCode, "the cluster is at protocol version 6, whose records a backup by this older wqkv would lack or mislabel; %s", oldCommandRemedy)
+	case isOldCommand && view.HasLedgerState():
+		return newError(oldCommandCode, "an export by this older wqkv would lack the accounts and the payments in progress, and so would its import; %s", oldCommandRemedy)
+	case request.FormatVersion == 0 && hasDebitedMoney(view, []byte(request.Prefix)):
+		return newError(oldCommandCode, "an export by this older wqkv would lack the money that is held or in transit, and so would its import; %s", oldCommandRemedy)
+	case isComplete && request.FormatVersion < uint32(protocol.Version6):
+		// This release's command repeats the request with its next map.
+		return newError(connect.CodeUnavailable, "the cluster has been raised to protocol version 6, and the request is for format version %d", request.FormatVersion)
+	}
+	return nil
+}
+
 // checkCallerFormat returns an error if the caller of request would make a wrong backup or, without isComplete, export of view.
 func checkCallerFormat(view *kv.View, request *wqkvv1.ReadShardRequest, isComplete bool) error {
+	if view.GetVersion() >= protocol.Version6 {
+		return checkCallerReadsVersion6(view, request, isComplete)
+	}
 	if view.GetVersion() < protocol.Version5 || request.FormatVersion >= uint32(protocol.Version5) {
 		return nil
 	}
 	isOldCommand := request.FormatVersion == 0
-	const remedy = "upgrade the command to use the nodes' release"
-	// The old command retries every other code.
-	const code = connect.CodePermissionDenied
 	if !isComplete {
-		if isOldCommand && view.HasLedgerState() {
-			return newError(code, "an export by this older wqkv would lack the accounts and the payments in progress, and so would its import; %s", remedy)
-		}
 		if isOldCommand && hasDebitedMoney(view, []byte(request.Prefix)) {
-			return newError(code, "an export by this older wqkv would lack the money that is held or in transit, and so would its import; %s", remedy)
+			return newError(oldCommandCode, "an export by this older wqkv would lack the money that is held or in transit, and so would its import; %s", oldCommandRemedy)
 		}
 		return nil
 	}
@@ -39,7 +60,7 @@ func checkCallerFormat(view *kv.View, request *wqkvv1.ReadShardRequest, isComple
 	case omission == "":
 		return nil
 	case isOldCommand:
-		return newError(code, "a backup by this older wqkv would lack %s; %s", omission, remedy)
+		return newError(oldCommandCode, "a backup by this older wqkv would lack %s; %s", omission, oldCommandRemedy)
 	}
 	// This release's command repeats the request with its next map.
 	return newError(connect.CodeUnavailable, "the cluster has been raised to protocol version 5, and a backup of format version 4 would lack %s", omission)
@@ -58,9 +79,6 @@ func hasDebitedMoney(view *kv.View, prefix []byte) bool {
 
 // describeVersion4Omission returns what a backup of format version 4 cannot store of view, or "".
 func describeVersion4Omission(view *kv.View) string {
-	if view.HasLedgerState() {
-		return "the accounts and the payments with several legs"
-	}
 	for range view.Outcomes.GetCatalog().ListFiles(archive.AllHashes) {
 		return "the idempotency keys in the archive files"
 	}

@@ -17,7 +17,7 @@ import (
 
 func (n *testNode) readWholeShard(ctx context.Context, request *wqkvv1.ReadShardRequest) error {
 	request.ReadsSuspensions, request.ReadsSecrets = true, true
-	request.FormatVersion = uint32(protocol.Version5)
+	request.FormatVersion = uint32(protocol.Latest)
 	stream, err := wqkvv1connect.NewSnapshotsClient(n.httpClient, n.url).ReadShard(ctx, connect.NewRequest(request))
 	if err != nil {
 		return err

@@ -14,7 +14,7 @@ type Binding struct {
 	// ProtocolVersion is the highest version whose commands the log may contain, or 0 for version 1.
 	// It is the manifest's format version, so a binary that would skip such commands refuses to start.
 	ProtocolVersion protocol.Version
-	// NodeID tells the nodes apart that have had one name. It is 0 with ClusterID, and after a release of protocol version 4.
+	// NodeID tells the nodes apart that have had one name. It is 0 with ClusterID, and after a release of protocol version 5.
 	NodeID uint64
 }
 

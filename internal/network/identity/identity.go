@@ -48,7 +48,7 @@ func ParseClusterID(text string) (ClusterID, error) {
 type Identity struct {
 	ClusterID ClusterID
 	NodeName  string
-	// NodeID tells a node from a removed one of the same name. Protocol version 4 has no such pairs, and omits it.
+	// NodeID tells a node from a removed one of the same name. Protocol version 5 has no such pairs, and omits it.
 	NodeID quorum.NodeID
 }
 

@@ -76,7 +76,7 @@ func (p *process) SendCredit(destination quorum.ShardID, credit *command.Command
 	switch {
 	case c.areCreditsRefused:
 		c.schedule(0, func() { sent.completeByRouter(&command.Result{Status: command.StatusUnavailable}) })
-	case credit.Kind == command.Credit && p.clusterMap != nil && p.clusterMap.Supports(protocol.Version5):
+	case credit.Kind == command.Credit && p.clusterMap != nil && p.clusterMap.Supports(protocol.Version6):
 		p.credits.channel.SendCredit(destination, credit, sent, p.readClock().Monotonic)
 	default:
 		p.credits.submitToRouter(destination, credit, sent, false)

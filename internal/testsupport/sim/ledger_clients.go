@@ -97,7 +97,7 @@ func (c *cluster) scheduleLedgerOperation() {
 		if c.areClientsStopped {
 			return
 		}
-		if !slices.ContainsFunc(c.shards[1:], func(o *shardOracle) bool { return o.store.GetVersion() < protocol.Version5 }) {
+		if !slices.ContainsFunc(c.shards[1:], func(o *shardOracle) bool { return o.store.GetVersion() < protocol.Version6 }) {
 			c.startLedgerOperation()
 		}
 		c.scheduleLedgerOperation()

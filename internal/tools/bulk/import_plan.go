@@ -54,11 +54,13 @@ func (c Cluster) BuildUniformPlan(arguments command.ImportArguments) ImportPlan 
 // BeginImport records the run of the rows with digest, if it can undo writes, and returns the plan for WriteRecords.
 func (c Cluster) BeginImport(ctx context.Context, digest RowDigest, options ImportOptions) (ImportPlan, error) {
 	createsAbsent := options.CreateAbsent || options.RecreateDeleted
-	if !c.Router.GetMap().Supports(protocol.Version5) {
+	clusterMap := c.Router.GetMap()
+	if options.HasAccounts && !clusterMap.Supports(protocol.Version6) {
+		return nil, buildPreconditionError("the cluster is at protocol version %d, which has no accounts; finish the upgrade", clusterMap.ProtocolVersion)
+	}
+	if !clusterMap.Supports(protocol.Version5) {
 		const cause = "the cluster is at protocol version 4, which %s. Finish the upgrade, or pass %s"
 		switch {
-		case options.HasAccounts:
-			return nil, buildPreconditionError("the cluster is at protocol version 4, which has no accounts; finish the upgrade")
 		case !createsAbsent:
 			return nil, buildPreconditionError(cause, "cannot tell a new key from a deleted one", "--create-absent --new-run to create both")
 		case !options.IsNewRun:
@@ -67,7 +69,14 @@ func (c Cluster) BeginImport(ctx context.Context, digest RowDigest, options Impo
 		return c.BuildUniformPlan(command.ImportArguments{Overwrite: options.Overwrite, Create: options.RecreateDeleted}), nil
 	}
 	plan := c.BuildUniformPlan(command.ImportArguments{Overwrite: options.Overwrite, Absent: command.AbsentRefused})
-	if createsAbsent {
+	switch {
+	case !createsAbsent:
+	case !clusterMap.Supports(protocol.Version6) && !options.IsNewRun:
+		return nil, buildPreconditionError("the cluster is at protocol version 5, which cannot tell whether a missing key was deleted after this import first ran. " +
+			"Finish the upgrade, or pass --new-run to create such keys too")
+	case !clusterMap.Supports(protocol.Version6):
+		plan = c.BuildUniformPlan(command.ImportArguments{Overwrite: options.Overwrite, Absent: command.AbsentAlwaysCreated})
+	default:
 		runs, err := c.beginRun(ctx, digest.buildRunID(createAbsentFlag), options.IsNewRun, command.TrackingBegins)
 		if err != nil {
 			return nil, err

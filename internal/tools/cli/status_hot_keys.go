@@ -13,7 +13,7 @@ func printHotKeys(output io.Writer, status *wqkvv1.ClusterStatus) {
 	formatRates := func(rate *wqkvv1.RequestRate) string {
 		return fmt.Sprintf("%d\t%.1f\t%.1f\t%.1f", rate.GetShard(), rate.GetReadsPerSecond(), rate.GetWritesPerSecond(), rate.GetRefusalsPerSecond())
 	}
-	if status.GetProtocolVersion() < uint32(protocol.Version5) {
+	if status.GetProtocolVersion() < uint32(protocol.Version6) {
 		fmt.Fprintln(output, "\nThe upgrade is not finished, and nodes of the previous release report no hot keys or shards.")
 	}
 	if len(status.GetHotShards()) == 0 {

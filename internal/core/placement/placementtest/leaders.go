@@ -6,7 +6,7 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
-// SpreadLeaders makes weak nodes preferred leaders too, in proportion to their capacity, as in the maps of protocol version 4.
+// SpreadLeaders makes weak nodes preferred leaders too, in proportion to their capacity, as in the maps of protocol version 5.
 func SpreadLeaders(clusterMap *placement.Map) {
 	leaderCounts := map[quorum.NodeID]int{}
 	computeCost := func(id quorum.NodeID) float64 {
