@@ -70,7 +70,7 @@ func init() {
 		},
 		{
 			name: "write_precedes_history_setting", file: "core/shard/write.go",
-			original: "s.proposeHistorySetting()", replacement: "",
+			original: "s.proposeSettings()", replacement: "",
 			testPackage: "core/engine", testName: "TestEveryRecordHasTheTimeOfItsEntry",
 		},
 		{

@@ -13,7 +13,7 @@ func init() {
 		},
 		{
 			name: "only_map_requires_first_send", file: "core/shard/clock.go", testName: "TestLeaderWithOlderMapAppliesNoForgottenWriteAgain",
-			original: "s.env.Host.GetRetention().RequiresFirstSend &&", replacement: "false &&",
+			original: "s.getRetention().RequiresFirstSend &&", replacement: "false &&",
 		},
 	} {
 		added.testPackage = "core/engine"

@@ -1256,8 +1256,10 @@ type ShardStatus struct {
 	LacksArchiveCopies bool `protobuf:"varint,29,opt,name=lacks_archive_copies,json=lacksArchiveCopies,proto3" json:"lacks_archive_copies,omitempty"`
 	// On the leader: the reason for which the shard refuses new data.
 	ResourceLimit string `protobuf:"bytes,30,opt,name=resource_limit,json=resourceLimit,proto3" json:"resource_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// On the leader: the shard has yet to commit the settings of the leader's cluster map.
+	SettingsPending bool `protobuf:"varint,40,opt,name=settings_pending,json=settingsPending,proto3" json:"settings_pending,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -1498,6 +1500,13 @@ func (x *ShardStatus) GetResourceLimit() string {
 		return x.ResourceLimit
 	}
 	return ""
+}
+
+func (x *ShardStatus) GetSettingsPending() bool {
+	if x != nil {
+		return x.SettingsPending
+	}
+	return false
 }
 
 type PeerHealth struct {
@@ -4489,7 +4498,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"2\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05votes\x18\x02 \x01(\rR\x05votes\"\x96\b\n" +
+	"\x05votes\x18\x02 \x01(\rR\x05votes\"\xc1\b\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -4526,7 +4535,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\fleads_quorum\x18\x1b \x01(\bR\vleadsQuorum\x120\n" +
 	"\aarchive\x18\x1c \x01(\v2\x16.wqkv.v1.ArchiveStatusR\aarchive\x120\n" +
 	"\x14lacks_archive_copies\x18\x1d \x01(\bR\x12lacksArchiveCopies\x12%\n" +
-	"\x0eresource_limit\x18\x1e \x01(\tR\rresourceLimit\"\xff\x01\n" +
+	"\x0eresource_limit\x18\x1e \x01(\tR\rresourceLimit\x12)\n" +
+	"\x10settings_pending\x18( \x01(\bR\x0fsettingsPending\"\xff\x01\n" +
 	"\n" +
 	"PeerHealth\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +

@@ -99,6 +99,8 @@ const (
 	ListHolds Kind = 105
 	// SetDefaultAsset sets the shard's default_asset to Value, once.
 	SetDefaultAsset Kind = 106
+	// SetSettings replaces the shard's Settings by a later revision.
+	SetSettings Kind = 152
 )
 
 // kindProperties is a set of the facts that the methods of Kind report.
@@ -252,6 +254,10 @@ var kinds = [...]kindInfo{
 		name: "freeze_history", properties: isLeaderOnly | preservesSnapshot, minVersion: protocol.Version5,
 		decode: adaptDecoder(decodeFreezeHistory),
 	},
+	SetSettings: {
+		name: "set_settings", properties: isLeaderOnly, minVersion: protocol.Version6,
+		decode: adaptDecoder(decodeSetSettings),
+	},
 }
 
 // KindCount is one more than the highest Kind. Not every lower number is assigned: see Kind.IsKnown.
@@ -319,7 +325,9 @@ func (k Kind) IsShardWide() bool { return k.hasAny(isShardWide) }
 func (k Kind) ChangesSnapshot() bool { return !k.hasAny(preservesSnapshot) }
 
 // ChangesAnyHistory reports whether k can add or remove the records of keys that its entry does not name.
-func (k Kind) ChangesAnyHistory() bool { return k == ResetLinks || k == DropFile || k == SetHistory }
+func (k Kind) ChangesAnyHistory() bool {
+	return k == ResetLinks || k == DropFile || k == SetHistory || k == SetSettings
+}
 
 // IsLeaderOnly reports whether only a shard's leader may propose k.
 func (k Kind) IsLeaderOnly() bool { return k.hasAny(isLeaderOnly) }

@@ -191,7 +191,7 @@ func (e *Engine) getLatestTimeMs() int64 {
 func (e *Engine) expireOutcomes(target *hostedShard) {
 	if e.clock.isAgreedForExpiry && e.clock.expiry.isSet && target.IsLeader() {
 		nowMs := e.now.Monotonic.Milliseconds() + min(e.clock.offsetMs, e.clock.earliestMs, e.clock.expiry.offsetMs)
-		target.ExpireOutcomes(nowMs - e.clusterMap.RequestRetention.Milliseconds())
+		target.ExpireOutcomes(nowMs - target.GetRequestRetention().Milliseconds())
 	}
 	if e.clock.isUnanimous && !e.clock.isAgreedForExpiry && target.IsLeader() {
 		e.expireWithoutAgreedTime(target)

@@ -109,9 +109,8 @@ func (e *Engine) SetMap(clusterMap *placement.Map) {
 	}
 	e.clusterMap, e.env.ProtocolVersion = clusterMap, clusterMap.ProtocolVersion
 	e.env.DataShardCount = clusterMap.CountDataShards()
-	e.env.WriteSettings = shard.WriteSettings{IsReadOnly: clusterMap.IsReadOnly, RequiresFirstSend: clusterMap.RequiresFirstSend}
-	e.env.DefaultAsset = clusterMap.DefaultAsset
-	e.env.History = shard.HistorySetting{RetentionMs: clusterMap.HistoryRetention.Milliseconds(), MapVersion: clusterMap.Version}
+	e.env.Settings = clusterMap.GetShardSettings()
+	e.env.MapVersion = clusterMap.Version
 	e.planner.SetMap(clusterMap)
 	e.env.FastTakeover = e.options.Mechanisms.MoveLeaders
 	e.env.HealthEpoch++

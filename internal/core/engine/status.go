@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/health"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/lookup"
@@ -127,6 +128,16 @@ func (e *Engine) GetShardStatus(id quorum.ShardID) (ShardStatus, bool) {
 		return hosted.GetStatus(), true
 	}
 	return ShardStatus{}, false
+}
+
+// FindSupersedingSettings returns the newest settings that a led shard has committed, if they must replace those of the map.
+func (e *Engine) FindSupersedingSettings() (newest command.Settings, found bool) {
+	for _, hosted := range e.shardList {
+		if settings, ok := hosted.FindSupersedingSettings(); ok && settings.Revision > newest.Revision {
+			newest = settings
+		}
+	}
+	return newest, newest.Revision != 0
 }
 
 // OpenView returns the applied state of the local replica. The caller releases view.

@@ -17,7 +17,7 @@ type expiryCandidate struct {
 
 // expireWithoutAgreedTime drops the outcomes of the candidate if none has joined them within the retention.
 func (e *Engine) expireWithoutAgreedTime(target *hostedShard) {
-	id, now, retention := target.GetShard(), e.now.Monotonic, e.clusterMap.RequestRetention
+	id, now, retention := target.GetShard(), e.now.Monotonic, target.GetRequestRetention()
 	candidate := e.clock.expiryCandidates[id]
 	if candidate.outcomeCount > 0 && now-candidate.countedAt < retention {
 		return

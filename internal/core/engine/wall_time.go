@@ -5,14 +5,6 @@ import (
 	"bunting.example/wqkv/internal/core/shard"
 )
 
-// GetRetention implements shard.ClockHost.
-func (h *replicaHost) GetRetention() shard.Retention {
-	if h.clusterMap == nil {
-		return shard.Retention{}
-	}
-	return shard.Retention{Duration: h.clusterMap.GetIdempotencyRetention(), RequiresFirstSend: h.clusterMap.RequiresFirstSend}
-}
-
 // ReadWallTime implements shard.ClockHost.
 func (h *replicaHost) ReadWallTime() shard.ClusterTime {
 	nowMs := h.now.Monotonic.Milliseconds()

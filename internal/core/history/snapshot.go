@@ -25,7 +25,7 @@ var (
 type Snapshot struct {
 	// retentionMs is 0 while history is off. There is then no record and no file.
 	retentionMs int64
-	// mapVersion is that of the cluster map from which retentionMs comes. It only rises.
+	// mapVersion is that of the last SetHistory. It only rises, and is 0 only if the shard has never had history.
 	mapVersion uint64
 	// retainedSinceMs covers all changes without a record, except those that the horizon of catalog covers.
 	retainedSinceMs int64

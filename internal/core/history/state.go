@@ -43,13 +43,22 @@ func (s *State) ApplySetting(setting command.SetHistoryArguments) bool {
 	if !s.NeedsSetting(setting) {
 		return false
 	}
-	if !s.IsEnabled() || setting.RetentionMs == 0 {
-		s.timeMs = setting.UnixMs
-		s.restart()
-	}
-	s.retentionMs = setting.RetentionMs
+	s.SetRetention(setting.RetentionMs, setting.UnixMs)
 	s.mapVersion = setting.MapVersion
 	return true
+}
+
+// SetRetention takes 0 for off, which deletes all records. unixMs is the time of the entry.
+func (s *State) SetRetention(retentionMs, unixMs int64) {
+	if retentionMs == s.retentionMs {
+		return
+	}
+	if !s.IsEnabled() || retentionMs == 0 {
+		s.timeMs = unixMs
+		s.restart()
+	}
+	s.retentionMs = retentionMs
+	s.mapVersion = max(s.mapVersion, 1)
 }
 
 // restart discards all records and files, and ends every point: changes without a record precede or follow it.

@@ -7,7 +7,7 @@ import (
 	"bunting.example/wqkv/internal/core/outcome"
 )
 
-// applyArchiveStep executes an entry that moves outcomes or history into files, or sets history_retention.
+// applyArchiveStep executes an entry that moves outcomes or history into files, or changes the settings.
 // It also runs during a restore, whose outcomes become files too.
 func (s *Store) applyArchiveStep(request *command.Command, result *command.Result) {
 	var hasEffect bool
@@ -22,7 +22,9 @@ func (s *Store) applyArchiveStep(request *command.Command, result *command.Resul
 	case request.Kind == command.AddFile:
 		hasEffect = s.outcomes.ApplyAddFile(request.GetAddFile().File)
 	case request.Kind == command.SetHistory:
-		hasEffect = s.history.ApplySetting(request.GetSetHistory())
+		hasEffect = s.settings.Revision == 0 && s.history.ApplySetting(request.GetSetHistory())
+	case request.Kind == command.SetSettings:
+		hasEffect = s.version >= protocol.Version6 && s.applySetSettings(request.GetSetSettings())
 	case request.Kind == command.FreezeHistory:
 		hasEffect = s.history.ApplyFreeze(request.GetFreezeHistory().Tail)
 	default:

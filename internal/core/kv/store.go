@@ -19,6 +19,7 @@ type Store struct {
 	outcomes *outcome.State
 	payments *payment.State
 	history  history.State
+	settings command.Settings
 	// secrets and restore are also read by those three.
 	secrets        secret.Ranges
 	restore        restoreState
@@ -121,7 +122,7 @@ func (s *Store) applyEntry(index uint64, logged *entry, result *command.Result) 
 	case request.Kind == command.Stamp:
 		s.payments.ApplyStamp(request.GetStamp().UnixMs)
 	case request.Kind == command.Freeze || request.Kind == command.AddFile || request.Kind == command.DropFile,
-		request.Kind == command.SetHistory || request.Kind == command.FreezeHistory:
+		request.Kind == command.SetHistory || request.Kind == command.FreezeHistory || request.Kind == command.SetSettings:
 		s.applyArchiveStep(request, result)
 	case request.Import.BackupID != s.restore.getActiveID():
 		s.refuseForRestore(result)

@@ -9,6 +9,7 @@ import (
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/history"
 	"bunting.example/wqkv/internal/core/keys"
 	"bunting.example/wqkv/internal/core/outcome"
@@ -26,6 +27,7 @@ type View struct {
 	version        protocol.Version
 	versionOffset  uint64
 	secrets        secret.Ranges
+	settings       command.Settings
 	restore        restoreState
 	restoreCursors restoreCursors
 	// number is the shard's snapshot number.
@@ -46,6 +48,7 @@ func (s *Store) OpenView() *View {
 		version:        s.version,
 		versionOffset:  s.versionOffset,
 		secrets:        s.secrets,
+		settings:       s.settings,
 		restore:        s.restore,
 		restoreCursors: maps.Clone(s.restoreCursors),
 		number:         s.savepoints.number,

@@ -12,6 +12,7 @@ import (
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/stateformat"
 )
 
@@ -45,6 +46,9 @@ func (s *View) yieldOwnSections(yield stateformat.YieldSection) bool {
 		return false
 	}
 	if s.restore.backupID != 0 && !yield(stateformat.RestoreSection, codec.AppendBool(codec.AppendUint64(nil, s.restore.backupID), s.restore.isFinished)) {
+		return false
+	}
+	if s.settings.Revision != 0 && !yield(stateformat.SettingsSection, s.settings.AppendTo(nil)) {
 		return false
 	}
 	return s.number == 0 || yield(stateformat.SnapshotNumberSection, codec.AppendUint64(nil, s.number))
@@ -98,6 +102,8 @@ func (s *Store) loadSection(tag stateformat.SectionTag, fields *codec.Reader) {
 		s.restoreCursors.loadSection(fields)
 	case stateformat.SnapshotNumberSection:
 		s.savepoints.number = fields.Uint64()
+	case stateformat.SettingsSection:
+		s.settings = command.ReadSettings(fields)
 	case stateformat.SecretSection:
 		s.secrets.LoadRange(fields)
 	case stateformat.ShardClockSection:

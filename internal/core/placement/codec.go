@@ -65,6 +65,10 @@ func (m *Map) EncodeFor(readerVersion protocol.Version) []byte {
 	if version >= protocol.Version6 {
 		dst = codec.AppendBytes(dst, m.DefaultAsset)
 	}
+	if version >= protocol.Version6 {
+		dst = binary.AppendUvarint(dst, m.Revision)
+		dst = binary.AppendUvarint(dst, m.HistoryOffRevision)
+	}
 	return dst
 }
 
@@ -129,6 +133,10 @@ func Decode(data []byte) (*Map, error) {
 	}
 	if version >= protocol.Version6 {
 		m.DefaultAsset = string(reader.Bytes())
+	}
+	if version >= protocol.Version6 {
+		m.Revision = reader.Uvarint()
+		m.HistoryOffRevision = reader.Uvarint()
 	}
 	if m.Version == 0 || m.CountDataShards() < 1 || len(m.nodeIndex) != len(m.Nodes) || m.FindNode(0) != nil {
 		reader.Fail()

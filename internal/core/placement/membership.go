@@ -139,6 +139,7 @@ func (m *Map) MoveNode(name, address string) (*Map, error) {
 func (m *Map) RaiseProtocolVersion(version protocol.Version) *Map {
 	next := m.cloneNextVersion()
 	next.ProtocolVersion = max(m.ProtocolVersion, version)
+	next.reviseSettings(m)
 	return next
 }
 

@@ -72,5 +72,6 @@ func (m *Map) RequireFirstSend() *Map {
 	}
 	next := m.cloneNextVersion()
 	next.RequiresFirstSend = true
+	next.reviseSettings(m)
 	return next
 }

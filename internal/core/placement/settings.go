@@ -82,6 +82,9 @@ type Settings struct {
 	HistoryRetention time.Duration
 	// DefaultAsset is the asset of every key that is no account. It is empty until it is set, and never changes afterwards.
 	DefaultAsset string
+
+	// Revision and HistoryOffRevision are those of command.Settings. They are encoded from protocol version 6 on.
+	Revision, HistoryOffRevision uint64
 }
 
 const pausedMoves = -1

@@ -45,6 +45,7 @@ func (m *Map) ChangeSettings(values map[string]string, isConfirmed bool) (*Map, 
 	if next.RequiresFirstSend && values[requireFirstSendName] == "false" {
 		return nil, fmt.Errorf("%s is false, but this idempotency_retention requires first_sent_at", requireFirstSendName)
 	}
+	next.reviseSettings(m)
 	return next, nil
 }
 

@@ -25,6 +25,7 @@ func (a *application) NoteStepDown() {
 	a.isSecretLogged = false
 	a.versionEntry = versionEntry{}
 	a.historySettingIndex = 0
+	a.loggedSettings = loggedSettings{}
 }
 
 func (a *application) DiscardState() { (*Shard)(a).replaceStore(Checkpoint{}) }

@@ -6,23 +6,14 @@ import (
 	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
-	"bunting.example/wqkv/internal/core/quorum"
 )
 
-// HistorySetting is history_retention by the node's map, which may be older than a shard's log.
-type HistorySetting struct {
-	// RetentionMs is 0 if history is off.
-	RetentionMs int64
-	MapVersion  uint64
-}
-
-// proposeHistorySetting logs a SetHistory if this replica leads and one is due. It precedes each write, so that a new
-// cluster records its first.
+// proposeHistorySetting is proposeSettings before their first revision: in a new cluster, and below protocol version 6.
 func (s *Shard) proposeHistorySetting() {
-	if !s.IsLeader() || s.historySettingIndex > s.GetAppliedIndex() || s.GetShard() == quorum.SystemShard {
+	if s.historySettingIndex > s.GetAppliedIndex() {
 		return
 	}
-	setting := command.SetHistoryArguments{RetentionMs: s.env.History.RetentionMs, MapVersion: s.env.History.MapVersion}
+	setting := command.SetHistoryArguments{RetentionMs: s.env.Settings.HistoryRetention.Milliseconds(), MapVersion: s.env.MapVersion}
 	if s.machine.getStore().GetHistory().NeedsSetting(setting) && s.getVersion() >= protocol.Version5 && s.canProposeChange() {
 		setting.UnixMs = s.readChangeTimeMs()
 		s.historySettingIndex = s.replica.Propose(new(setting.BuildCommand()).AppendTo(nil))
@@ -38,7 +29,8 @@ func (s *Shard) readChangeTimeMs() int64 {
 // addChangeTime returns the entry for an encoded command, which is valid until the next call.
 // A shard without history logs no time.
 func (s *Shard) addChangeTime(body []byte) []byte {
-	isRecorded := s.machine.getStore().GetHistory().IsEnabled() || s.historySettingIndex > s.GetAppliedIndex()
+	isRecorded := s.machine.getStore().GetHistory().IsEnabled() || s.historySettingIndex > s.GetAppliedIndex() ||
+		s.getLoggedSettings().HistoryRetention != 0
 	if !isRecorded || !command.PeekKind(body).ChangesSnapshot() {
 		return body
 	}

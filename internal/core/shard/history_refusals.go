@@ -9,7 +9,7 @@ import (
 
 // refusePendingHistory fails read if the node's map has history on before the shard has, and reports whether it has.
 func (s *Shard) refusePendingHistory(read request) bool {
-	isPending := s.env.History.RetentionMs != 0 && !s.machine.getStore().GetHistory().IsEnabled()
+	isPending := s.getSettings().HistoryRetention != 0 && !s.machine.getStore().GetHistory().IsEnabled()
 	if isPending {
 		s.fail(read, command.StatusUnavailable, command.RefusalHistoryOff, "history_retention is set, and the shard's leader has yet to log that")
 	}

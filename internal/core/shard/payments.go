@@ -70,7 +70,7 @@ func (s *Shard) abandonPayments() {
 
 // proposeDefaultAsset logs the setting if this replica leads and the shard lacks it. It precedes each write.
 func (s *Shard) proposeDefaultAsset() {
-	if s.env.DefaultAsset == "" || s.payments.isDefaultAssetLogged || !s.IsLeader() || s.GetShard() == quorum.SystemShard {
+	if s.env.Settings.DefaultAsset == "" || s.payments.isDefaultAssetLogged || !s.IsLeader() || s.GetShard() == quorum.SystemShard {
 		return
 	}
 	if s.getVersion() < protocol.Version6 || !s.canProposeChange() {
@@ -78,7 +78,7 @@ func (s *Shard) proposeDefaultAsset() {
 	}
 	s.payments.isDefaultAssetLogged = true
 	if !s.getLedger().HasDefaultAsset() {
-		s.replica.Propose(new(command.BuildSetDefaultAsset(s.env.DefaultAsset)).AppendTo(nil))
+		s.replica.Propose(new(command.BuildSetDefaultAsset(s.env.Settings.DefaultAsset)).AppendTo(nil))
 	}
 }
 

@@ -28,7 +28,7 @@ type ClusterTime struct {
 // getRetentionMs returns the retention that an Advance applies now, or 0 until the node has a map. An expiry records
 // for good up to which wall time keys are forgotten, so nothing expires while that time is in doubt.
 func (s *Shard) getRetentionMs() int64 {
-	retention := s.env.Host.GetRetention().Duration
+	retention := s.getRetention().Duration
 	if retention != 0 && !s.env.Host.ReadWallTime().IsSettled {
 		return outcome.UnlimitedRetentionMs
 	}

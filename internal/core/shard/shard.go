@@ -63,11 +63,10 @@ type Env struct {
 	// DataShardCount is 0 until the node has a map. Secret is for the shards that have none when this process leads them.
 	DataShardCount int
 	Secret         secret.Secret
-	WriteSettings  WriteSettings
-	History        HistorySetting
-	// DefaultAsset is that of the node's map.
-	DefaultAsset string
-	Payments     coordinator.Node
+	// Settings and MapVersion are those of the node's map, which may be older than a shard's log: see getSettings.
+	Settings   command.Settings
+	MapVersion uint64
+	Payments   coordinator.Node
 	// PendingRequests, PendingWeight and PendingBytes measure the requests that are submitted and not answered.
 	PendingRequests, PendingWeight, PendingBytes int
 	// CreditsInFlight counts the calls of Host.SendCredit without a result. The driver decrements it.
@@ -128,6 +127,7 @@ type servingState struct {
 	// historySettingIndex is that of this leader's last SetHistory, or 0.
 	historySettingIndex uint64
 	machine             stateMachine
+	loggedSettings      loggedSettings
 }
 
 func newShard(env *Env) *Shard {
@@ -181,7 +181,7 @@ func (s *Shard) Flush() {
 		s.applyEntries()
 	}
 	s.proposeVersion()
-	s.proposeHistorySetting()
+	s.proposeSettings()
 	s.proposeDefaultAsset()
 	if s.files.IsDue() {
 		s.observeFiles()
@@ -227,13 +227,15 @@ type Status struct {
 	Archive   filesync.Status
 	// ResourceLimit, on the leader, is the reason for which the shard refuses new data.
 	ResourceLimit string
+	// HasPendingSettings, on the leader, means that the shard has yet to commit the settings of the node's map.
+	HasPendingSettings bool
 }
 
 // GetStatus returns the state of the shard.
 func (s *Shard) GetStatus() Status {
 	stats := s.machine.getStore().Stats()
 	stats.IsRestoring = s.isClosed()
-	return Status{s.replica.GetStatus(), stats, s.deliveries.stalledCount, s.getExpiryLag(), s.files.GetStatus(), s.describeLimit()}
+	return Status{s.replica.GetStatus(), stats, s.deliveries.stalledCount, s.getExpiryLag(), s.files.GetStatus(), s.describeLimit(), s.hasPendingSettings()}
 }
 
 // Inspection is the part of a shard's state that the simulator checks after every iteration.

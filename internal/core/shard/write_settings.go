@@ -5,19 +5,11 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
-// WriteSettings are the cluster's settings that refuse new writes. They come from the leader's map, which may be old.
-type WriteSettings struct {
-	IsReadOnly bool
-	// RequiresFirstSend refuses an undated write from the moment of the change. Safety does not depend on it:
-	// a shard's state has the same requirement before the shard forgets a key.
-	RequiresFirstSend bool
-}
-
 // isRefusedBySettings reports whether body is a new write that the settings exclude, and then sets the result.
 // The resend of a recorded write passes, so that its caller learns the outcome.
 func (s *Shard) isRefusedBySettings(body []byte) bool {
-	settings := s.env.WriteSettings
-	if settings == (WriteSettings{}) || !command.PeekKind(body).HasOwnIdentity() {
+	settings := s.getSettings()
+	if !settings.IsReadOnly && !settings.RequiresFirstSend || !command.PeekKind(body).HasOwnIdentity() {
 		return false
 	}
 	switch {
@@ -27,6 +19,7 @@ func (s *Shard) isRefusedBySettings(body []byte) bool {
 			Status: command.StatusUnavailable, Refusal: command.RefusalReadOnly,
 			Message: "the cluster refuses new writes, because its setting read_only is true",
 		}
+	// Safety does not depend on this: a shard's state has the same requirement before the shard forgets a key.
 	case settings.RequiresFirstSend && command.PeekFlags(body)&command.FlagIdempotencyKey != 0 && command.PeekIdentityMs(body) == 0:
 		s.env.result = command.Result{
 			Status: command.StatusInvalid,

@@ -80,6 +80,9 @@ const (
 	LegHoldSection      SectionTag = 107
 )
 
+// SettingsSection has the shard's settings, from protocol version 6 on.
+const SettingsSection SectionTag = 152
+
 // YieldSection takes one section, whose payload is valid until it returns. It returns false to end the iteration,
 // and so does every function that takes it.
 type YieldSection = func(tag SectionTag, payload []byte) bool

@@ -102,6 +102,14 @@ func (n *Node) GetShardStatus(ctx context.Context, shard quorum.ShardID) (engine
 	})
 }
 
+// FindSupersedingSettings is that of the engine. The result's Revision is 0 if there are none.
+func (n *Node) FindSupersedingSettings(ctx context.Context) (command.Settings, error) {
+	return queryLoop(ctx, n, func(e *engine.Engine) (command.Settings, error) {
+		settings, _ := e.FindSupersedingSettings()
+		return settings, nil
+	})
+}
+
 // Reweight changes the votes of a shard that this node leads, and waits until the change
 // is committed. It returns the errors of engine.Reweight, ErrBusy included.
 func (n *Node) Reweight(ctx context.Context, shard quorum.ShardID, members []quorum.Member) error {

@@ -195,6 +195,10 @@ func (s *server) serve(ctx context.Context) error {
 	tasks.Go(func() error { return s.waitForReopenRequest(taskContext) })
 	tasks.Go(func() error { s.watchProtocolVersion(taskContext); return nil })
 	tasks.Go(func() error {
+		s.watchLoggedSettings(taskContext)
+		return nil
+	})
+	tasks.Go(func() error {
 		if err := s.port.Serve(taskContext, listener); err != nil {
 			return fmt.Errorf("serve %s: %w", listener.Addr(), err)
 		}

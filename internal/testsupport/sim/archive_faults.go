@@ -261,5 +261,6 @@ func (c *cluster) refuseNewWrites() {
 		return
 	}
 	c.changeSetting("read_only", "true")
+	c.readOnlyRevision = c.clusterMap.Revision
 	c.scheduleRepair(func() { c.changeSetting("read_only", "false") })
 }

@@ -23,7 +23,7 @@ import (
 
 const archiveDirectory = "/data/archive"
 
-var archiveSteps = []command.Kind{command.Freeze, command.FreezeHistory, command.AddFile, command.DropFile, command.SetHistory}
+var archiveSteps = []command.Kind{command.Freeze, command.FreezeHistory, command.AddFile, command.DropFile, command.SetHistory, command.SetSettings}
 
 // archiveFile is a file that some node has saved.
 type archiveFile struct {

@@ -38,7 +38,10 @@ type cluster struct {
 	nodes []*node
 	// clusterMap is the newest map; nodes learn it by gossip.
 	clusterMap *placement.Map
-	shards     []*shardOracle
+	// historyOffRevisions and readOnlyRevision are those of the operator's changes. The latter is the last, or 0.
+	historyOffRevisions []uint64
+	readOnlyRevision    uint64
+	shards              []*shardOracle
 	network
 	workload
 	faultState

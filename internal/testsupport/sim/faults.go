@@ -84,7 +84,8 @@ func (c *cluster) runFaultPhase() {
 	c.restartFailedNodes()
 	// The quorum phase isolates nodes, which could keep the end of read_only from the others.
 	for _, n := range c.nodes {
-		if n.process.clusterMap != nil && n.process.clusterMap.IsReadOnly {
+		// An older map leaves a shard's logged read_only in effect.
+		if known := n.process.clusterMap; known != nil && (known.IsReadOnly || known.Revision < c.readOnlyRevision) {
 			n.adoptMap(c.clusterMap)
 		}
 	}

@@ -24,6 +24,10 @@ const (
 )
 
 var historyChange = fault{"history_retention changed", func(c *cluster) {
+	// Most shards see only the second of two maps.
+	if c.drawPercent(25) {
+		c.setHistoryRetention(0)
+	}
 	c.setHistoryRetention(pick(c.random, 0, shortRetention, longHistoryRetention, longHistoryRetention))
 }}
 
@@ -40,9 +44,18 @@ func (c *cluster) configureHistory(s *scenario) {
 
 func (c *cluster) setHistoryRetention(retention time.Duration) {
 	if c.clusterMap.Supports(protocol.Version5) {
+		isTurnedOff := retention == 0 && c.clusterMap.HistoryRetention != 0
 		c.historyRetention = retention
 		c.changeSetting("history_retention", placement.FormatHistoryRetention(retention))
+		if isTurnedOff {
+			c.historyOffRevisions = append(c.historyOffRevisions, c.clusterMap.Revision)
+		}
 	}
+}
+
+// hasTurnedHistoryOff reports that the operator has done so in a revision of the settings after previous, and up to last.
+func (c *cluster) hasTurnedHistoryOff(previous, last uint64) bool {
+	return slices.ContainsFunc(c.historyOffRevisions, func(revision uint64) bool { return previous < revision && revision <= last })
 }
 
 // drawMetadata gives most writes of a cluster with history their own, and the text of their idempotency key.

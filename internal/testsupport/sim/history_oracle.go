@@ -4,6 +4,7 @@ package sim
 //   - Each change in the model has one record, whose balance is the previous one plus its delta. Nothing else has one.
 //   - A record has the identity and the metadata of its write, on both sides of a transfer.
 //   - A record leaves only after its retention, by a drop or when history is off, and retained_since then passes it.
+//   - No new write applies while the logged settings are read_only.
 //   - Each file that is added has exactly the records of its positions.
 //   - The rows of a snapshot, plus the feed from its cursor, are the rows of the next snapshot.
 
@@ -54,17 +55,24 @@ func (o *shardOracle) observeHistory(entry *logEntry, apply func()) {
 	for index, counted := range c.keys {
 		stateCounts[index] = len(counted.states)
 	}
+	settings := *o.store.GetSettings()
 	apply()
 	if !before.IsEnabled() {
 		return
 	}
 	var request command.Command
 	requireNoError("decode a committed command", request.Decode(entry.payload))
-	o.checkRemovedRecords(&before, request.Kind)
-	if o.store.GetHistory().IsEnabled() {
+	isTurnedOff := !o.store.GetHistory().IsEnabled() || request.Kind == command.SetSettings && c.hasTurnedHistoryOff(settings.Revision, o.store.GetSettings().Revision)
+	o.checkRemovedRecords(&before, request.Kind, isTurnedOff)
+	if !isTurnedOff {
 		o.collectRecords(before.GetEnd(), entry, &request)
+	} else if after := o.store.GetHistory(); after.GetStart() != after.GetEnd() {
+		failf("shard %d keeps its history, although that was turned off after revision %d", o.id, settings.Revision)
 	}
 	added := o.listRecordsAfter(before.GetEnd().Position)
+	if settings.IsReadOnly && request.Kind.HasOwnIdentity() && len(added) > 0 {
+		failf("shard %d: the %v at index %d applies, although revision %d is read_only", o.id, request.Kind, entry.position.Index, settings.Revision)
+	}
 	for index, stateCount := range stateCounts {
 		c.keys[index].checkRecords(c.keys[index].states[stateCount-1:], added)
 	}
@@ -152,7 +160,7 @@ func applyRecord(state keymodel.State, record *history.Record) keymodel.State {
 	return keymodel.State{Found: true, Value: record.Balance, Version: record.Version}
 }
 
-func (o *shardOracle) checkRemovedRecords(before *history.Snapshot, kind command.Kind) {
+func (o *shardOracle) checkRemovedRecords(before *history.Snapshot, kind command.Kind, isTurnedOff bool) {
 	after := o.store.GetHistory()
 	retention := time.Duration(before.GetRetentionMs()) * millisecond
 	for _, removed := range o.listRecordsAfter(before.GetStart().Position) {
@@ -160,7 +168,7 @@ func (o *shardOracle) checkRemovedRecords(before *history.Snapshot, kind command
 			return
 		}
 		age := o.cluster.now - removed.appendedAt
-		if after.IsEnabled() && kind != command.DropFile && age < retention {
+		if !isTurnedOff && kind != command.DropFile && age < retention {
 			failf("shard %d: a %v removes record %d after %v, and the retention is %v", o.id, kind, removed.Position, age, retention)
 		}
 		if removed.TimeMs >= after.GetRetainedSinceMs() {

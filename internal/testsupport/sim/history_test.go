@@ -30,6 +30,6 @@ func TestHistoryExpiresOnlyAfterItsRetention(t *testing.T) {
 }
 
 func TestHistoryIsTurnedOffAndOnUnderLoad(t *testing.T) {
-	runHistorySeeds(t, longHistoryRetention, []string{historyChange.name, "partition"}, "history: record removed by set_history",
+	runHistorySeeds(t, longHistoryRetention, []string{historyChange.name, "partition"}, "history: record removed by set_settings",
 		"history: feed refused an expired cursor")
 }

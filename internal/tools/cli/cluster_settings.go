@@ -36,8 +36,8 @@ func newSettingsSetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "set NAME=VALUE...",
 		Short: "Change settings under load",
-		Long: "Change all the named settings, or none, and print the result. The change is in effect on every node\n" +
-			"that answers when the command returns, and reaches the others when they do.",
+		Long: "Change all the named settings, or none, and print the result. The command succeeds once no shard can act on\n" +
+			"the earlier values. Otherwise it names the nodes that it waits for; the change stays stored, and reaches them later.",
 		Example: `  wqkv settings set api_version=5 idempotency_retention=unlimited
   wqkv settings set idempotency_retention=720h --confirm
   wqkv settings set rebuild_delay=30m max_concurrent_moves=1`,
