@@ -39,8 +39,8 @@ func init() {
 		},
 		{
 			name: "statement_skips_read_barrier", file: "core/shard/request.go",
-			original:    "case command.PeekKind(body).IsRead():",
-			replacement: "case command.PeekKind(body) == command.ListChanges:\ns.answerRead(admitted, body)\ncase command.PeekKind(body).IsRead():",
+			original:    "s.submitListChanges(admitted, body)",
+			replacement: "s.answerRead(admitted, body)",
 			testName:    "TestListChangesAtAnIsolatedReplicaIsRefused",
 		},
 		{

@@ -85,3 +85,26 @@ func decodeFreezeHistory(value []byte) (FreezeHistoryArguments, error) {
 	arguments := FreezeHistoryArguments{Tail: reader.Uvarint()}
 	return arguments, reader.Finish()
 }
+
+// ClosePeriodArguments are those of a ClosePeriod.
+type ClosePeriodArguments struct {
+	// EndMs is the earliest time of a later change. UnixMs is the leader's time, and is not before it.
+	EndMs, UnixMs int64
+}
+
+// BuildCommand returns the command that carries a.
+func (a ClosePeriodArguments) BuildCommand() Command {
+	value := binary.AppendUvarint(nil, uint64(min(max(a.EndMs, 0), maxClockMs)))
+	return Command{Kind: ClosePeriod, Value: binary.AppendUvarint(value, uint64(min(max(a.UnixMs, 0), maxClockMs)))}
+}
+
+// GetClosePeriod returns the arguments of a ClosePeriod, and zeros for another kind.
+func (c *Command) GetClosePeriod() ClosePeriodArguments {
+	return getArguments(c, ClosePeriod, decodeClosePeriod)
+}
+
+func decodeClosePeriod(value []byte) (ClosePeriodArguments, error) {
+	reader := codec.NewReader(value)
+	arguments := ClosePeriodArguments{EndMs: readDurationMs(&reader), UnixMs: readDurationMs(&reader)}
+	return arguments, reader.Finish()
+}

@@ -101,6 +101,8 @@ const (
 	SetDefaultAsset Kind = 106
 	// SetSettings replaces the shard's Settings by a later revision.
 	SetSettings Kind = 152
+	// ClosePeriod keeps later changes from being dated before the end of a statement's period.
+	ClosePeriod Kind = 153
 )
 
 // kindProperties is a set of the facts that the methods of Kind report.
@@ -257,6 +259,10 @@ var kinds = [...]kindInfo{
 	SetSettings: {
 		name: "set_settings", properties: isLeaderOnly, minVersion: protocol.Version6,
 		decode: adaptDecoder(decodeSetSettings),
+	},
+	ClosePeriod: {
+		name: "close_period", properties: isLeaderOnly | preservesSnapshot, minVersion: protocol.Version6,
+		decode: adaptDecoder(decodeClosePeriod),
 	},
 }
 

@@ -29,7 +29,7 @@ const (
 	RefusalRestoring
 	// RefusalUpgradeIncomplete means that the request needs a protocol version that some node lacks.
 	RefusalUpgradeIncomplete
-	// RefusalClockSkew means that the request ID's timestamp is too far ahead of the cluster's time.
+	// RefusalClockSkew means that a request's timestamp is too far ahead of the cluster's time.
 	RefusalClockSkew
 	// RefusalTransitLimit means that too many transfers to the destination's shard are unsettled.
 	RefusalTransitLimit

@@ -1,7 +1,7 @@
 package history
 
-// The sections of a view, in their order: the setting with the seals, the catalog, the chunks of the frozen tail, and
-// those of the tail. A shard that has never had history has none.
+// The sections of a view, in their order: the setting with the seals, the closed period, the catalog, the chunks of the
+// frozen tail, and those of the tail. A shard that has never had history has none.
 
 import (
 	"encoding/binary"
@@ -17,6 +17,7 @@ func (s *Snapshot) YieldSections(yield stateformat.YieldSection) bool {
 		return true
 	}
 	return yield(stateformat.HistorySection, s.appendHeader(nil)) &&
+		(s.closedMs == 0 || yield(stateformat.ClosedPeriodSection, binary.AppendUvarint(nil, uint64(s.closedMs)))) &&
 		yield(stateformat.HistoryCatalogSection, s.catalog.AppendTo(nil)) &&
 		(s.frozen == nil || s.frozen.records.yieldChunks(stateformat.FrozenHistorySection, yield)) &&
 		s.tail.yieldChunks(stateformat.HistoryTailSection, yield)
@@ -66,6 +67,8 @@ func (s *State) LoadSection(tag stateformat.SectionTag, fields *codec.Reader) bo
 	switch tag {
 	case stateformat.HistorySection:
 		s.loadHeader(fields)
+	case stateformat.ClosedPeriodSection:
+		s.closedMs = readTimeMs(fields)
 	case stateformat.HistoryCatalogSection:
 		s.catalog = historyfile.ReadCatalog(fields)
 		s.tail = newTail(s.catalog.GetEnd())

@@ -31,6 +31,8 @@ type Snapshot struct {
 	retainedSinceMs int64
 	// timeMs is that of the last entry that had one.
 	timeMs int64
+	// closedMs is the end of the latest closed period, or 0. timeMs is not before it.
+	closedMs int64
 	// catalog ends where frozen, or else tail, starts.
 	catalog historyfile.Catalog
 	// frozen is nil unless a tail waits for its file.

@@ -19,7 +19,7 @@ func (s *State) OpenSnapshot() Snapshot { return s.Snapshot }
 // SetTime gives the records of the next entry their time. An entry without one, whose unixMs is 0, keeps the last.
 func (s *State) SetTime(unixMs int64) {
 	if unixMs != 0 && s.IsEnabled() {
-		s.timeMs = unixMs
+		s.advanceTime(unixMs)
 	}
 }
 
@@ -54,7 +54,7 @@ func (s *State) SetRetention(retentionMs, unixMs int64) {
 		return
 	}
 	if !s.IsEnabled() || retentionMs == 0 {
-		s.timeMs = unixMs
+		s.advanceTime(unixMs)
 		s.restart()
 	}
 	s.retentionMs = retentionMs

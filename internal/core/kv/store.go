@@ -119,6 +119,8 @@ func (s *Store) applyEntry(index uint64, logged *entry, result *command.Result) 
 		} else {
 			s.outcomes.ExpireOutcomes(fence.HorizonMs, false)
 		}
+	case request.Kind == command.ClosePeriod:
+		s.history.ApplyClosePeriod(request.GetClosePeriod())
 	case request.Kind == command.Stamp:
 		s.payments.ApplyStamp(request.GetStamp().UnixMs)
 	case request.Kind == command.Freeze || request.Kind == command.AddFile || request.Kind == command.DropFile,

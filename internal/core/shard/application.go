@@ -26,6 +26,7 @@ func (a *application) NoteStepDown() {
 	a.versionEntry = versionEntry{}
 	a.historySettingIndex = 0
 	a.loggedSettings = loggedSettings{}
+	a.closingPeriod = closingPeriod{}
 }
 
 func (a *application) DiscardState() { (*Shard)(a).replaceStore(Checkpoint{}) }

@@ -38,11 +38,12 @@ type queuedPage struct {
 }
 
 // findLastEntryForChanges is findLastWrite for an encoded ListChanges. Before a refusal it waits for the entries
-// without a key too, which can turn history on or add the cursor's record.
+// without a key too, which can turn history on, add the cursor's record or close the period.
 func (s *Shard) findLastEntryForChanges(keyHash uint64, body []byte) uint64 {
 	request := decodeRead(body)
 	records := s.machine.getStore().GetHistory()
-	if !records.IsEnabled() || request.GetListChanges().Cursor.AnchorPosition > records.GetEnd().Position {
+	listing := request.GetListChanges()
+	if !records.IsEnabled() || listing.Cursor.AnchorPosition > records.GetEnd().Position || s.hasOpenPeriod(listing) {
 		return s.replica.GetLog().GetLastIndex()
 	}
 	return max(s.findLastWrite(keyHash), s.findLastKeylessChange())

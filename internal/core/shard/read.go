@@ -165,7 +165,9 @@ func (s *Shard) answerRead(read request, body []byte) {
 	case kind == command.Lookup && !s.isClosed():
 		s.answerLookup(passedRead{read, slices.Clone(body), s.GetAppliedIndex()}, command.Check{})
 	case kind == command.ListChanges && !s.isClosed():
-		s.queuePage(passedRead{read, slices.Clone(body), s.GetAppliedIndex()})
+		if !s.refuseOpenPeriod(read, body) {
+			s.queuePage(passedRead{read, slices.Clone(body), s.GetAppliedIndex()})
+		}
 	case kind == command.ReadFeed && !s.isClosed():
 		s.answerFeed(passedRead{read, slices.Clone(body), s.GetAppliedIndex()})
 	case kind == command.ListAppliedIndexes:

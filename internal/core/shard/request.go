@@ -37,6 +37,8 @@ func (s *Shard) Submit(ticket Ticket, keyHash uint64, body []byte) {
 		s.redirect(admitted, 0)
 	case command.PeekKind(body) == command.Turn:
 		s.submitTurn(admitted, body)
+	case command.PeekKind(body) == command.ListChanges:
+		s.submitListChanges(admitted, body)
 	case command.PeekKind(body).IsRead():
 		s.submitRead(admitted, body)
 	default:

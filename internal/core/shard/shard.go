@@ -128,6 +128,7 @@ type servingState struct {
 	historySettingIndex uint64
 	machine             stateMachine
 	loggedSettings      loggedSettings
+	closingPeriod       closingPeriod
 }
 
 func newShard(env *Env) *Shard {

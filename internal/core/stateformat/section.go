@@ -80,8 +80,11 @@ const (
 	LegHoldSection      SectionTag = 107
 )
 
-// SettingsSection has the shard's settings, from protocol version 6 on.
-const SettingsSection SectionTag = 152
+// These sections have the shard's settings and the end of its last closed period, from protocol version 6 on.
+const (
+	SettingsSection     SectionTag = 152
+	ClosedPeriodSection SectionTag = 153
+)
 
 // YieldSection takes one section, whose payload is valid until it returns. It returns false to end the iteration,
 // and so does every function that takes it.

@@ -62,7 +62,9 @@ type faultState struct {
 	// repairs undo the faults. Each runs at its own time or at the end of the fault phase, and only once.
 	repairs          []func()
 	maxClockOffsetMs int64
-	hasClockJumped   bool
+	// clockJumpSumMs bounds the offset of every clock.
+	clockJumpSumMs int64
+	hasClockJumped bool
 	damageState
 	archiveFaultState
 }
@@ -218,6 +220,7 @@ func (c *cluster) injectClockJump() {
 	victim := c.drawVictim()
 	victim.clockOffsetMs += c.random.Int64N(2*limitMs) - limitMs
 	c.hasClockJumped = true
+	c.clockJumpSumMs += limitMs
 	c.maxClockOffsetMs = max(c.maxClockOffsetMs, victim.clockOffsetMs)
 }
 

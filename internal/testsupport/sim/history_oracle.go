@@ -38,6 +38,8 @@ type changeHistory struct {
 	// savedRows and savedCursor are those of the last checkFeedFromSnapshot.
 	savedRows   map[string]keymodel.State
 	savedCursor historyfile.Point
+	// listedEndMs is the latest end of a period that a client has listed.
+	listedEndMs int64
 	// consumer is nil in a run without history.
 	consumer *consumer
 }
@@ -70,6 +72,7 @@ func (o *shardOracle) observeHistory(entry *logEntry, apply func()) {
 		failf("shard %d keeps its history, although that was turned off after revision %d", o.id, settings.Revision)
 	}
 	added := o.listRecordsAfter(before.GetEnd().Position)
+	o.checkClosedPeriod(added)
 	if settings.IsReadOnly && request.Kind.HasOwnIdentity() && len(added) > 0 {
 		failf("shard %d: the %v at index %d applies, although revision %d is read_only", o.id, request.Kind, entry.position.Index, settings.Revision)
 	}

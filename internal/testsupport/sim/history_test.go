@@ -33,3 +33,7 @@ func TestHistoryIsTurnedOffAndOnUnderLoad(t *testing.T) {
 	runHistorySeeds(t, longHistoryRetention, []string{historyChange.name, "partition"}, "history: record removed by set_settings",
 		"history: feed refused an expired cursor")
 }
+
+func TestListedPeriodsGetNoFurtherChange(t *testing.T) {
+	runHistorySeeds(t, longHistoryRetention, []string{"slow sender", "late flushes", "partition"}, "history: period")
+}
