@@ -4,13 +4,58 @@ func init() {
 	mutants = append(mutants, []mutant{
 		{
 			name: "late_votes_are_skipped_too", file: "core/replica/election.go",
-			original: "r.startElectionWithChange(change)", replacement: "_ = change\nr.becomeCandidate()\nr.becomeLeader()",
-			testPackage: "core/replica", testName: "TestCutOffMinorityRaisesTheTermOnceAndElectsNobody",
+			original: "r.startEarlyBallot(change)", replacement: "_ = change\nr.becomeCandidate(r.state.Term + 1)\nr.becomeLeader()",
+			testPackage: "core/replica", testName: "TestCutOffMinorityRaisesNoTermAndElectsNobody",
 		},
 		{
-			name: "late_pre_votes_are_skipped_in_every_term", file: "core/replica/early_term.go",
-			original: "!r.replacesSlowLeader() || ", replacement: "",
-			testPackage: "core/replica", testName: "TestCutOffMinorityRaisesTheTermOnceAndElectsNobody",
+			name: "early_candidate_enters_its_term", file: "core/replica/early_term.go",
+			original: "r.becomeEarlyCandidate()", replacement: "r.becomeCandidate(r.state.Term + 1)",
+			testPackage: "core/replica", testName: "TestCutOffMinorityRaisesNoTermAndElectsNobody",
+		},
+		{
+			name: "working_leader_grants_early_vote", file: "core/replica/early_term.go",
+			original: "return r.hasCurrentFastQuorum()", replacement: "return false",
+			testPackage: "core/replica", testName: "TestMinorityThatCannotHearTheLeaderTakesNeitherTermNorVotes",
+		},
+		{
+			name: "follower_of_working_leader_grants_early_vote", file: "core/replica/early_term.go",
+			original: "return r.leader != 0 && !r.env.hasStaleEcho(r.leader) && !r.isTooSlowToLead(r.leader)", replacement: "return false",
+			testPackage: "core/replica", testName: "TestMinorityThatCannotHearTheLeaderTakesNeitherTermNorVotes",
+		},
+		{
+			name: "announced_ballot_gets_early_vote", file: "core/replica/early_term.go",
+			original: "case !request.IsAwaited:", replacement: "case false:",
+			testPackage: "core/replica", testName: "TestMinorityThatCannotHearTheLeaderTakesNeitherTermNorVotes",
+		},
+		{
+			name: "early_candidate_counts_itself_before_its_flush", file: "core/replica/early_term.go",
+			original: "current.isEarly = false", replacement: "current.isEarly, current.flushed = false, true",
+			testPackage: "core/replica", testName: "TestEarlyVotesElectOnlyAfterTheCandidatesOwnFlush",
+		},
+		{
+			name: "late_append_ends_early_ballot", file: "core/replica/follower.go",
+			original: "r.prefersEarlyBallotTo(from)", replacement: "false",
+			testPackage: "core/replica", testName: "TestLateAppendDoesNotEndAnEarlyBallot",
+		},
+		{
+			name: "leader_with_fast_quorum_appends_requested_table", file: "core/replica/requested_change.go",
+			original: "r.hasCurrentFastQuorum() || ", replacement: "",
+			testPackage: "core/replica", testName: "TestLeaderWithAFastQuorumAppendsNoRequestedTable",
+		},
+		{
+			name: "leader_appends_table_of_candidate_without_echo", file: "core/replica/requested_change.go",
+			original: "r.env.hasStaleEcho(from) &&", replacement: "false &&",
+			testPackage: "core/replica", testName: "TestLeaderAppendsNoTableForACandidateThatCannotHearIt",
+		},
+		{
+			name: "early_ballot_asks_for_spent_votes", file: "core/replica/early_term.go",
+			original: "term = r.election.announcedTerm + 1", replacement: "term = r.election.announcedTerm",
+			testPackage: "core/replica", testName: "TestEarlyCandidateThatTurnsSlowIsReplacedInOneSlowHop",
+		},
+		{
+			name: "majority_takes_table_of_leader_without_echo", file: "core/replica/follower.go",
+			original: "r.env.hasStaleEcho(r.leader) &&", replacement: "false &&",
+			testPackage: "core/replica", testName: "TestMajorityTakesNoTableFromALeaderThatCannotHearIt",
 		},
 		{
 			name: "two_pre_candidates_skip_late_pre_votes", file: "core/replica/early_term.go",
@@ -34,7 +79,7 @@ func init() {
 		},
 		{
 			name: "slow_candidate_is_awaited", file: "core/replica/early_term.go",
-			original: "r.hasOpenVote() && r.env.isDown(r.state.VotedFor)", replacement: "false",
+			original: "r.hasOpenVote() && r.env.isDown(r.getChosenCandidate())", replacement: "false",
 			testPackage: "core/replica", testName: "TestCandidateThatTurnsSlowIsReplacedWithoutLatePreVotes",
 		},
 		{

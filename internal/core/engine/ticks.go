@@ -83,6 +83,7 @@ func hasNewVerdict(current, next shardpolicy.Health) bool {
 	current.RoundTrip, current.Flush = next.RoundTrip, next.Flush
 	current.Rank, current.Stalled = next.Rank, next.Stalled
 	current.HasFastPeers = next.HasFastPeers
+	current.HasStaleEcho = next.HasStaleEcho
 	current.Unsettled = next.Unsettled
 	return current != next
 }

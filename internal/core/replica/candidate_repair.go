@@ -10,6 +10,7 @@ package replica
 // Accepted too, and the entries are a PreVoteReply without BootID. Earlier releases ignore the request.
 
 import (
+	"math"
 	"time"
 
 	"bunting.example/wqkv/internal/base/codec"
@@ -80,7 +81,7 @@ func (r *Replica) replaceEntriesByVoters(reply *Message) {
 		r.contradictsCommittedEntry(previous.Index, entries) {
 		return
 	}
-	if _, isMerged := r.mergeEntries(previous.Index, entries); isMerged && r.disk.savedIndex < r.log.last.Index {
+	if _, isMerged := r.mergeEntries(previous.Index, entries, math.MaxUint64); isMerged && r.disk.savedIndex < r.log.last.Index {
 		r.saveEntries()
 		if reply.Position.Term < r.state.Term {
 			// The current term may have a leader, which would never resend the entries that this replica has acknowledged to it.

@@ -14,7 +14,7 @@ func startWithWriteOnSlowNodes(t *testing.T) (c *cluster, held *rule) {
 	c.drop(filter{kind: replica.Append, from: nodeIDs{1}, to: nodeIDs{2, 3}})
 	c.Put(1, "new")
 	c.suppressCampaigns(2)
-	return c, c.delayMajority(protocol.Version5)
+	return c, c.delayMajority(protocol.Version6)
 }
 
 func TestConditionalVoteBringsCommittedEntry(t *testing.T) {
@@ -52,7 +52,7 @@ func TestVoterWithNewerTableDoesNotVoteConditionally(t *testing.T) {
 	c.drop(filter{kind: replica.Append, from: nodeIDs{1}, to: nodeIDs{2, 3}})
 	c.reweight(1, buildTable(3, 3, 2, 0, 1, 1, 1))
 	c.suppressCampaigns(2)
-	if held := c.delayMajority(protocol.Version5); held.hasIntercepted(replica.ConditionalVote) || !held.hasIntercepted(replica.VoteReply) {
+	if held := c.delayMajority(protocol.Version6); held.hasIntercepted(replica.ConditionalVote) || !held.hasIntercepted(replica.VoteReply) {
 		t.Error("expected only refusals, since node 2 counts votes in an earlier table")
 	}
 }

@@ -12,8 +12,9 @@ func TestContestedBallotWaitsForSlowVoters(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	c.suppressCampaigns(2)
 	fastVotes := c.drop(filter{kind: replica.VoteReply, from: nodeIDs{3}})
-	held := c.delayMajority(protocol.Version5)
-	fastVotes.intercepted[0].Accepted = false // as if node 3 had voted for a rival
+	held := c.delayMajority(protocol.Version6)
+	held.deliverMatching(filter{from: nodeIDs{1}}) // confirms the ballot
+	fastVotes.intercepted[0].Accepted = false      // as if node 3 had voted for a rival
 	fastVotes.deliverHop()
 	c.Advance(600 * time.Millisecond)
 	if held.deliverHop(); !c.getStatus(2).IsLeader {

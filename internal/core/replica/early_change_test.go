@@ -15,7 +15,7 @@ var fastPairTable = buildTable(4, 4, 1, 2, 2, 1, 1)
 // electFastNode returns with node 2 in the lead, and its first entry uncommitted.
 func (c *cluster) electFastNode() *rule {
 	campaigns := c.suppressCampaigns(2)
-	held := c.delayMajority(protocol.Version5)
+	held := c.delayMajority(protocol.Version6)
 	held.deliverHop()
 	campaigns.remove()
 	return held

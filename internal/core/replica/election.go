@@ -34,6 +34,13 @@ type election struct {
 	// A ballot that starts before rivalUntil has a preceding rival, whose own may still be open.
 	rivalUntil time.Duration
 
+	// earlyCandidate has announced an early ballot for announcedTerm, which is after the current term, or is 0.
+	// It stands for a vote until voteOpenUntil.
+	earlyCandidate quorum.NodeID
+	announcedTerm  uint64
+	// hasTriedEarlyBallot is true if this replica has started one in the current term, and has not had a healthy leader since.
+	hasTriedEarlyBallot bool
+
 	ballot ballot
 }
 
@@ -65,6 +72,13 @@ type ballot struct {
 	// hasPrecedingRival is true once this replica has granted the pre-vote of a member that may skip the late ones instead.
 	hasPrecedingRival bool
 	change            requestedChange
+	// isEarly is true while the candidate asks for the votes of earlyTerm, which it has not entered. It cannot win meanwhile.
+	isEarly   bool
+	earlyTerm uint64
+	// lateVoters are asked for their votes while isEarly. The other members must not raise their terms.
+	lateVoters quorum.Set
+	// position is where the candidate's log ended at the start.
+	position Position
 }
 
 // candidateChoice is the leaderless voter whose log is furthest ahead of this replica's.
@@ -159,14 +173,12 @@ func (r *Replica) startPreVote() {
 	}
 }
 
-func (r *Replica) startElection() { r.startElectionWithChange(requestedChange{}) }
-
-func (r *Replica) startElectionWithChange(change requestedChange) {
+func (r *Replica) startElection() {
 	if r.isLoading { // a handover or a takeover has no pre-vote
 		return
 	}
-	r.becomeCandidate()
-	r.startBallot(4*minCampaignRetry, ballot{change: change})
+	r.becomeCandidate(r.state.Term + 1)
+	r.startBallot(4*minCampaignRetry, ballot{})
 }
 
 // startBallot may count the replica's own reply at once, so the ballot and the role can have changed again when it returns.
@@ -176,8 +188,15 @@ func (r *Replica) startBallot(timeout time.Duration, next ballot) {
 	next.rpcID = r.env.newRPCID()
 	next.firstRPCID = cmp.Or(next.firstRPCID, next.rpcID)
 	next.startedAt = r.env.Now
+	next.position = r.log.last
 	r.election.ballot = next
 	r.requestVotes()
+	if !next.isEarly {
+		r.sendOwnReply()
+	}
+}
+
+func (r *Replica) sendOwnReply() {
 	kind := PreVoteReply
 	if r.role == candidate {
 		kind = VoteReply
@@ -194,8 +213,14 @@ func (r *Replica) requestVotes() {
 	repairSource := r.selectRepairSource()
 	for index := range r.members.peers {
 		if member := &r.members.peers[index]; index != r.members.selfIndex && !(r.election.ballot.replies.Accepted | r.election.ballot.refused).Has(index) {
-			member.silence.noteRequest(r.env, quorum.Write)
 			request := Message{Kind: kind, Urgent: true, RPCID: r.election.ballot.rpcID, BootID: r.recovery.bootID, Position: r.log.last, Accepted: member.node == repairSource}
+			if r.election.ballot.isEarly {
+				// A member that declines sends no reply, so the request says nothing about its silence.
+				request.Kind, request.IsAwaited = EarlyVote, r.election.ballot.lateVoters.Has(index)
+				request.Commit = r.election.ballot.earlyTerm
+			} else {
+				member.silence.noteRequest(r.env, quorum.Write)
+			}
 			if member.node == r.election.ballot.change.predecessor {
 				request.Payload = r.election.ballot.change.payload
 			}
@@ -270,7 +295,7 @@ func (r *Replica) countVotes() {
 		change, mustWait := r.planRequestedChange()
 		waitDeadline := r.election.firstAttemptAt + shardpolicy.MaxReserveLatency
 		if !mustWait || r.env.Now >= waitDeadline {
-			r.startElectionWithChange(change)
+			r.startEarlyBallot(change)
 		} else {
 			r.election.ballot.retransmitAt = min(r.election.ballot.retransmitAt, waitDeadline)
 		}

@@ -16,12 +16,15 @@ func (r *Replica) acceptLeader(from quorum.NodeID, message *Message) bool {
 		// Possible only after more disk losses than the table tolerates; neither log is touched.
 		return false
 	}
+	if r.prefersEarlyBallotTo(from) {
+		return false
+	}
 	if r.leader != from || r.role == candidate {
 		r.becomeFollower(from)
 		r.election.attemptCount = 0
 	}
 	r.election.leaderCheckAt = 0
-	r.election.voteOpenUntil = 0
+	r.election.voteOpenUntil, r.election.earlyCandidate = 0, 0
 	if !r.admitLeaderUnderTrust(from) {
 		return false
 	}
@@ -61,7 +64,7 @@ func (r *Replica) handleAppend(from quorum.NodeID, message *Message) {
 		r.replyToLeader(from, message, false, r.log.commitIndex)
 		return
 	}
-	index, isMerged := r.mergeEntries(index, message.Payload)
+	index, isMerged := r.mergeEntries(index, message.Payload, message.Commit)
 	if !isMerged {
 		return
 	}
@@ -76,8 +79,9 @@ func (r *Replica) handleAppend(from quorum.NodeID, message *Message) {
 	r.replyToLeader(from, message, true, index)
 }
 
-// mergeEntries takes entries of the current term's leader that follow index, where the logs match. It returns the last one's index, or false after a halt.
-func (r *Replica) mergeEntries(index uint64, entries []byte) (lastIndex uint64, isMerged bool) {
+// mergeEntries takes entries of the current term's leader that follow index, where the logs match. It returns the last taken one's index, or false after a halt.
+// It may stop before a table after commitIndex.
+func (r *Replica) mergeEntries(index uint64, entries []byte, commitIndex uint64) (lastIndex uint64, isMerged bool) {
 	// Commands after the end of the log conflict with nothing, and no other state tracks them.
 	if index == r.log.last.Index && !r.IsHalted() {
 		entries = r.log.appendCommands(entries)
@@ -90,6 +94,10 @@ func (r *Replica) mergeEntries(index uint64, entries []byte) (lastIndex uint64, 
 		}
 		if index <= r.log.commitIndex || r.log.contains(Position{next.term, index}) {
 			continue
+		}
+		// A leader that hears too few members plans a table without them. If the fault is its own, that table would stop the shard.
+		if next.kind == configEntry && index > commitIndex && r.env.hasStaleEcho(r.leader) && r.hasCurrentFastQuorum() {
+			return index - 1, true
 		}
 		if index <= r.log.last.Index {
 			r.truncateAfter(index - 1)

@@ -42,7 +42,7 @@ func (r *Replica) updateLatencyLimit() {
 		*limit = latencyLimit{}
 		r.policy.invalidate()
 		timer.reset(min(timer.expiresAt, r.env.Now+campaignStagger+4*latency+r.getCampaignDelay()))
-	} else if r.role == candidate || r.IsLeader() {
+	} else if r.role == candidate && !r.hasEarlyBallot() || r.IsLeader() {
 		if r.role == candidate && limit.attemptedTerm != 0 && limit.attemptedTerm != r.state.Term {
 			r.raiseLatencyLimit()
 			timer.postponeTo(r.env.Now + 4*r.GetLatency(quorum.Write))

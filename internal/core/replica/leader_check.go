@@ -38,6 +38,9 @@ func (r *Replica) checkLeader() {
 	if r.IsLeader() || r.env.DiskFailed || !r.HasData() || r.IsHalted() {
 		return
 	}
+	if r.leader != 0 && !r.env.isSuspect(r.leader) {
+		r.election.hasTriedEarlyBallot = false
+	}
 	if r.acceptsCandidate(r.env.Self) {
 		if !r.isCampaignDue() {
 			r.election.campaignTimer.reset(r.env.Now + r.getCampaignDelay())

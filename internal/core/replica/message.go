@@ -55,6 +55,8 @@ const (
 	TrustReply MessageKind = 56
 	// ConditionalVote answers a Vote, from version 5. It counts if the candidate's log reaches Position, for which Payload has the entries.
 	ConditionalVote MessageKind = 80
+	// EarlyVote, from version 6, is a Vote for the term in Commit if IsAwaited, and otherwise only announces that ballot; see early_term.go.
+	EarlyVote MessageKind = 160
 )
 
 // Message is a request or reply between two replicas of a shard.
@@ -181,7 +183,7 @@ func (m *Message) decodeVariant(reader *codec.Reader) {
 		m.IsLeaderless = true
 	case CampaignHint:
 		m.NamesSuccessor = true
-	case RecoveryQuery:
+	case RecoveryQuery, EarlyVote:
 		m.IsAwaited = true
 	case RecoveryReply:
 		m.IsRelayed = true

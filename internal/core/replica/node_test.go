@@ -40,8 +40,10 @@ type node struct {
 
 	crashed, paused, diskStalled, timersStopped bool
 	// lateNodes are Down in this node's view although they receive its messages.
-	lateNodes   nodeIDs
-	isUnsettled bool
+	lateNodes nodeIDs
+	// staleEchoNodes have not lately echoed this node's frames, and have no verdict for that.
+	staleEchoNodes nodeIDs
+	isUnsettled    bool
 	// roundTrip and probeState apply to every peer.
 	roundTrip  time.Duration
 	probeState replica.ProbeState
@@ -76,6 +78,7 @@ func (n *node) GetHealth(peer quorum.NodeID) shardpolicy.Health {
 	down := !n.cluster.nodes[peer].isRunning() || n.cluster.IsCut[n.id][peer] || slices.Contains(n.lateNodes, peer)
 	return shardpolicy.Health{
 		Down: down, Suspect: down, Late: slices.Contains(n.lateNodes, peer), RoundTrip: n.roundTrip, Rank: [2]int{int(peer), int(peer)},
+		HasStaleEcho: down || slices.Contains(n.staleEchoNodes, peer),
 	}
 }
 

@@ -93,8 +93,9 @@ func (e *Env) getReadRank(node quorum.NodeID) int     { return e.Node.GetHealth(
 
 // These are asked also during a campaign, which must not compute a policy at each change of a verdict.
 
-func (e *Env) isDown(node quorum.NodeID) bool { return e.Node.GetHealth(node).Down }
-func (e *Env) isLate(node quorum.NodeID) bool { return e.Node.GetHealth(node).Late }
-func (e *Env) hasFastPeers() bool             { return e.Node.GetHealth(e.Self).HasFastPeers }
-func (e *Env) isUnsettled() bool              { return e.Node.GetHealth(e.Self).Unsettled }
-func (e *Env) isIsolated() bool               { return e.Node.GetHealth(e.Self).Isolated }
+func (e *Env) isDown(node quorum.NodeID) bool       { return e.Node.GetHealth(node).Down }
+func (e *Env) isLate(node quorum.NodeID) bool       { return e.Node.GetHealth(node).Late }
+func (e *Env) hasStaleEcho(node quorum.NodeID) bool { return e.Node.GetHealth(node).HasStaleEcho }
+func (e *Env) hasFastPeers() bool                   { return e.Node.GetHealth(e.Self).HasFastPeers }
+func (e *Env) isUnsettled() bool                    { return e.Node.GetHealth(e.Self).Unsettled }
+func (e *Env) isIsolated() bool                     { return e.Node.GetHealth(e.Self).Isolated }

@@ -86,8 +86,12 @@ func (r *Replica) planChangeFor(members quorum.Set) requestedChange {
 }
 
 // appendRequestedChange lets a leader act on a Vote before it observes that message's term.
-func (r *Replica) appendRequestedChange(vote *Message) {
+func (r *Replica) appendRequestedChange(from quorum.NodeID, vote *Message) {
 	if len(vote.Payload) == 0 || vote.Term != r.state.Term+1 || !r.HasCommittedInTerm() || r.IsChanging() || r.IsDiskBehind() {
+		return
+	}
+	// A table that gives W votes to members that cannot hear the others would stop the shard until the links return.
+	if r.hasCurrentFastQuorum() || r.env.hasStaleEcho(from) && r.listEchoingPeers() != 0 {
 		return
 	}
 	current := r.members.getConfig()

@@ -22,7 +22,7 @@ func (c *cluster) requestFastPairTable() *rule {
 	c.nodes[2].env.Planner = fastPairPlanner{}
 	c.drop(filter{kind: replica.Append, from: nodeIDs{2}, to: nodeIDs{1, 4, 5}})
 	campaigns := c.suppressCampaigns(2)
-	held := c.delayMajority(protocol.Version5)
+	held := c.delayMajority(protocol.Version6)
 	campaigns.remove()
 	return held
 }
@@ -128,7 +128,7 @@ func TestConditionalVoteKeepsItsEntriesBehindAnotherDeferredReply(t *testing.T) 
 	c.nodes[2].env.Planner = fastPairPlanner{}
 	c.suppressCampaigns(2)
 	c.drop(filter{kind: replica.PreVote, to: nodeIDs{1}})
-	held := c.delayMajority(protocol.Version5)
+	held := c.delayMajority(protocol.Version6)
 	c.setDiskStalled(false, 1)
 	c.deliverAll()
 	held.deliverHop()
@@ -154,7 +154,7 @@ func TestRequestedChangePromotesAMemberThatHasTheTable(t *testing.T) {
 		c.nodes[2].env.Planner = reservePlanner{buildTable(3, 3, 1, 1, 1, 1, 0, 1)}
 		c.nodes[6].lateNodes = nodeIDs{1, 4, 5}
 		c.suppressCampaigns(2)
-		c.delayMajority(protocol.Version5)
+		c.delayMajority(protocol.Version6)
 		if status := c.getStatus(1); (status.Table.GetVotes(6) == 1) != hasTable || status.IsLeader {
 			t.Errorf("node 1 has the status %+v, expected a follower that has promoted node 6: %t", status, hasTable)
 		}

@@ -44,16 +44,22 @@ func (r *Replica) becomePreCandidate() {
 	r.role = preCandidate
 }
 
-func (r *Replica) becomeCandidate() {
+func (r *Replica) becomeCandidate(term uint64) {
 	r.requireNotLeader()
-	r.setTerm(r.state.Term + 1)
+	r.setTerm(term)
 	r.state.VotedFor, r.state.VotedBootID = r.env.Self, r.recovery.bootID
 	r.saveState()
+	r.becomeEarlyCandidate()
+}
+
+// becomeEarlyCandidate keeps the term. Only becomeCandidate lets the ballot be won.
+func (r *Replica) becomeEarlyCandidate() {
+	r.requireNotLeader()
 	r.role, r.leader, r.takeover = candidate, 0, takeover{}
 }
 
 func (r *Replica) becomeLeader() {
-	if r.role != candidate || r.state.VotedFor != r.env.Self || !r.election.ballot.flushed {
+	if r.role != candidate || r.state.VotedFor != r.env.Self || !r.election.ballot.flushed || r.election.ballot.isEarly {
 		invariant.Failf("shard %d: leading term %d from role %d, without a flushed vote for itself", r.shard, r.state.Term, r.role)
 	}
 	change := r.election.ballot.change
@@ -86,6 +92,9 @@ func (r *Replica) observeTerm(term uint64) {
 	if term > r.state.Term {
 		r.setTerm(term)
 		r.saveState()
+		if r.hasEarlyBallot() && term < r.election.ballot.earlyTerm {
+			return // the ballot was started to replace that term's candidate
+		}
 		if r.IsLeader() {
 			// The new leader does not contact a follower that has been removed meanwhile.
 			for _, node := range r.members.voters.Nodes {
@@ -103,6 +112,10 @@ func (r *Replica) setTerm(term uint64) {
 		invariant.Failf("shard %d: the term falls from %d to %d", r.shard, r.state.Term, term)
 	}
 	r.state.Term, r.state.VotedFor, r.state.VotedBootID = term, 0, 0
+	r.election.hasTriedEarlyBallot = false
+	if term >= r.election.announcedTerm {
+		r.election.earlyCandidate = 0
+	}
 	// Both refer to the log of the previous term's leader.
 	r.recovery.recoveryIndex, r.recovery.flushedIndex = 0, 0
 }

@@ -40,7 +40,7 @@ func (r *Replica) GetQueueTimeout() time.Duration {
 // Its first Append would name it two delays later, and a write that waited for that would time out.
 func (r *Replica) routeToCandidate() quorum.NodeID {
 	if r.hasOpenVote() && r.env.isUnsettled() {
-		return r.state.VotedFor
+		return r.getChosenCandidate()
 	}
 	return 0
 }

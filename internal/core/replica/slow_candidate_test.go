@@ -12,7 +12,7 @@ import (
 func TestPreVoteNeverCountsAsAVote(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	c.suppressCampaigns(2)
-	held := c.delayMajority(protocol.Version5)
+	held := c.delayMajority(protocol.Version6)
 	for _, sent := range held.intercepted {
 		if sent.Kind == replica.VoteReply || sent.Kind == replica.ConditionalVote {
 			sent.Kind = replica.PreVoteReply
@@ -26,20 +26,20 @@ func TestPreVoteNeverCountsAsAVote(t *testing.T) {
 // A node whose own frames are late also sees every other member as slow.
 func TestLoneFastMemberRaisesNoTerm(t *testing.T) {
 	c := startCluster(t, majorityTable)
-	c.setProtocolVersion(protocol.Version5)
+	c.setProtocolVersion(protocol.Version6)
 	term := c.getStatus(2).Term
 	c.nodes[2].lateNodes = nodeIDs{1, 3, 4, 5}
-	c.drop(filter{from: nodeIDs{2}})
+	held := c.drop(filter{from: nodeIDs{2}})
 	c.Advance(time.Second)
-	if raised := c.getStatus(2).Term; raised != term {
-		t.Errorf("node 2 is in term %d, expected %d", raised, term)
+	if raised := c.getStatus(2).Term; raised != term || held.hasIntercepted(replica.EarlyVote) {
+		t.Errorf("node 2 is in term %d and has an early ballot: %t, expected %d and false", raised, held.hasIntercepted(replica.EarlyVote), term)
 	}
 }
 
 func TestVoterDoesNotCampaignWhileItsCandidateAwaitsSlowVotes(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	campaigns := c.suppressCampaigns(2)
-	c.delayMajority(protocol.Version5)
+	c.delayMajority(protocol.Version6)
 	campaigns.remove()
 	requests := c.record(filter{kind: replica.PreVote, from: nodeIDs{3}})
 	c.Advance(time.Second)
@@ -54,8 +54,9 @@ func TestVoterDoesNotCampaignWhileItsCandidateAwaitsSlowVotes(t *testing.T) {
 func TestVotersEarlierPreVoteDoesNotDeposeItsCandidate(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	campaigns := c.suppressCampaigns(2)
-	held := c.delayMajority(protocol.Version5)
+	held := c.delayMajority(protocol.Version6)
 	campaigns.remove()
+	held.deliverMatching(filter{kind: replica.NotLeader, to: nodeIDs{2}}) // confirms the ballot
 	term := c.getStatus(2).Term
 	votes := held.intercepted
 	held.intercepted = nil
@@ -63,7 +64,7 @@ func TestVotersEarlierPreVoteDoesNotDeposeItsCandidate(t *testing.T) {
 	c.Advance(300 * time.Millisecond)
 	c.nodes[3].lateNodes = c.nodes[2].lateNodes
 	c.suppressCampaigns(3)
-	held.deliverMatching(filter{to: nodeIDs{3}})
+	held.deliverMatching(filter{kind: replica.PreVoteReply, to: nodeIDs{3}})
 	held.intercepted = votes
 	held.deliverMatching(filter{to: nodeIDs{2}})
 	if status := c.getStatus(2); !status.IsLeader || status.Term != term {
@@ -79,7 +80,7 @@ func TestCandidateThatTurnsSlowIsReplacedWithoutLatePreVotes(t *testing.T) {
 	c.nodes[4].receive(&envelope{Message: handover, from: 1, to: 4})
 	c.deliverAll()
 	c.suppressCampaigns(2)
-	c.delayMajority(protocol.Version5).deliverHop()
+	c.delayMajority(protocol.Version6).deliverHop()
 	if !c.getStatus(2).IsLeader {
 		t.Error("node 2 does not lead after one slow hop")
 	}
@@ -88,7 +89,7 @@ func TestCandidateThatTurnsSlowIsReplacedWithoutLatePreVotes(t *testing.T) {
 func TestUnsettledVoterNamesItsCandidate(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	c.suppressCampaigns(2)
-	c.delayMajority(protocol.Version5)
+	c.delayMajority(protocol.Version6)
 	c.nodes[3].isUnsettled = true
 	if result := c.ExpectStatus(c.Submit(3, c.BuildPut("new")), command.StatusRedirect); result.Leader != 2 {
 		t.Errorf("the redirect names node %d, expected 2", result.Leader)

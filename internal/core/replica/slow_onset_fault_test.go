@@ -16,7 +16,10 @@ func TestConditionalVoteBringsNoRecoveryEntry(t *testing.T) {
 	c.suppressCampaigns(2)
 	requests := c.drop(filter{from: nodeIDs{2}, to: nodeIDs{1, 4, 5}})
 	replies := c.drop(filter{from: nodeIDs{3}, to: nodeIDs{1, 4, 5}})
-	c.delayMajority(protocol.Version5).remove()
+	c.delayMajority(protocol.Version6).remove()
+	handover := replica.Message{Kind: replica.Handover, Term: c.getStatus(2).Term, Position: c.getStatus(2).Last}
+	c.nodes[2].receive(&envelope{Message: handover, from: 1, to: 2})
+	c.deliverAll()
 	term := c.getStatus(2).Term
 	if votedTerm := c.getStatus(3).Term; votedTerm != term || c.getStatus(1).Term != term-1 {
 		t.Fatalf("nodes 1 and 3 are in terms %d and %d, expected %d and %d", c.getStatus(1).Term, votedTerm, term-1, term)
@@ -80,7 +83,7 @@ func TestRequestedChangeEndsAfterTheWinnersCrash(t *testing.T) {
 
 func TestDuplicatesOfARequestedChangeAppendNothing(t *testing.T) {
 	c := startCluster(t, majorityTable)
-	requests := c.record(filter{kind: replica.Vote})
+	requests := c.record(filter{kind: replica.EarlyVote})
 	votes := c.record(filter{kind: replica.ConditionalVote})
 	held := c.requestFastPairTable()
 	requests.replay()
@@ -97,7 +100,7 @@ func TestDuplicatesOfARequestedChangeAppendNothing(t *testing.T) {
 // The read's limit is from node 1's first term. It leads again when the barrier passes, with a write that committed before the read.
 func TestReadOfADeposedLeaderWaitsForItsSuccessorsWrite(t *testing.T) {
 	c := startCluster(t, majorityTable)
-	c.setProtocolVersion(protocol.Version5)
+	c.setProtocolVersion(protocol.Version6)
 	c.Advance(settleDelay)
 	cut := c.dropAcross(1)
 	for _, id := range (nodeIDs{2, 3, 4, 5}) {

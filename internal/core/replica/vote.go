@@ -9,7 +9,7 @@ func (r *Replica) handlePreVote(from quorum.NodeID, message *Message) {
 		r.handlePoll(from, message)
 		return
 	}
-	if from == r.state.VotedFor && message.Term == r.state.Term {
+	if from == r.getChosenCandidate() && message.Term == r.state.Term {
 		r.election.voteOpenUntil = 0
 	}
 	r.forgetLeader(from)

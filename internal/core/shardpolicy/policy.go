@@ -19,6 +19,8 @@ type Health struct {
 	OutboundCut bool
 	// Late peers are Down although their frames arrive.
 	Late bool
+	// HasStaleEcho peers have not lately shown that they receive this node's frames. That precedes Down by half its timeout.
+	HasStaleEcho bool
 	// Isolated is set for the local node while all its peers are Down.
 	Isolated bool
 	// Unsettled is set for the local node just after it has lost or regained most peers.

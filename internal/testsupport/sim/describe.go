@@ -17,7 +17,7 @@ var messageKindNames = map[replica.MessageKind]string{
 	replica.CampaignHint: "CampaignHint", replica.Handover: "Handover", replica.LeaderCheck: "LeaderCheck",
 	replica.NotLeader: "NotLeader", replica.Remove: "Remove", replica.Probe: "Probe", replica.CatchUpNotice: "CatchUpNotice",
 	replica.RecoveryQuery: "RecoveryQuery", replica.RecoveryReply: "RecoveryReply", replica.TrustReply: "TrustReply",
-	replica.ConditionalVote: "ConditionalVote",
+	replica.ConditionalVote: "ConditionalVote", replica.EarlyVote: "EarlyVote",
 }
 
 func (c *cluster) traceMessages(from, to *node, messages []replica.Message, isLost bool, arrivalAt time.Duration) {
