@@ -21,7 +21,7 @@ type LookupRequest struct {
 // State is the state of a write.
 type State string
 
-// The states. A hold that has applied has one of the four from StateHeld to StateHoldExpired.
+// The states. A hold that has applied has one of those from StatePending to StateRefundDeferred.
 const (
 	StateApplied State = "applied"
 	// StateRejected means that the write's condition failed.
@@ -35,6 +35,9 @@ const (
 	// StateVoided means that the amount has returned, by a Void or because the destination refused the Capture.
 	StateVoided      State = "voided"
 	StateHoldExpired State = "hold_expired"
+	// StateRefundDeferred means that the payment has ended unpaid, and that its money returns once the payer's key is a balance with room for it.
+	// It then becomes StateVoided, StateHoldExpired or StateRejected.
+	StateRefundDeferred State = "refund_deferred"
 	// StateNotFound is not final: a delayed copy of the write can still apply, until [Client.Resolve] cancels it.
 	StateNotFound State = "not_found"
 	// StateExpired means that the write has no record, and that its outcome may have been forgotten.

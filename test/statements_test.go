@@ -66,9 +66,6 @@ func payAndCheck(ctx context.Context, store *client.Client, payment client.Trans
 	})
 	err = errors.Join(err, harness.WaitUntil(ctx, func(ctx context.Context) (err error) {
 		found, err = store.Lookup(ctx, client.LookupRequest{Key: payment.From, IdempotencyKey: payment.IdempotencyKey})
-		if err == nil && found.State == client.StatePending { // a new leader has yet to hear from the destination
-			return errors.New("the payment is pending")
-		}
 		return err
 	}))
 	if err != nil || found.State != client.StateApplied {

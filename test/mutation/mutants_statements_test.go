@@ -23,8 +23,8 @@ func init() {
 		},
 		{
 			name: "follower_answers_pending_lookup", file: "core/shard/lookup.go",
-			original:    "default:\n\t\ts.redirect(read.request, s.GetLeader())",
-			replacement: "default:\ns.respondToRead(read.request, command.LookupAnswer{State: command.StatePending}.BuildResult())",
+			original:    "case !s.IsLeader():\n\t\ts.redirect(read.request, s.GetLeader())",
+			replacement: "case !s.IsLeader():\ns.respondToRead(read.request, command.LookupAnswer{State: command.StatePending}.BuildResult())",
 			testName:    "TestLookupOfAnAcknowledgedTransferIsNotPending",
 		},
 		{

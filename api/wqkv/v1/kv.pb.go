@@ -3509,6 +3509,8 @@ type LookupResponse struct {
 	//	captured      it is a hold whose amount has reached its destination.
 	//	voided        it is a hold whose amount has returned, by a Void or because the destination refused it.
 	//	hold_expired  it is a hold whose amount has returned at its timeout.
+	//	refund_deferred  it is a payment that has ended unpaid, and whose amount returns once the key is a balance
+	//	              with room for it. It then becomes voided, hold_expired or rejected.
 	//	not_found     it has not arrived. That is not final: only Resolve keeps it from applying later.
 	//	expired       it has no record, and its outcome may have been forgotten.
 	State string `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`

@@ -64,10 +64,12 @@ const (
 	StateCaptured
 	StateVoided
 	StateHoldExpired
+	// StateRefundDeferred needs protocol version 6.
+	StateRefundDeferred
 )
 
 var writeStateNames = []string{
-	"expired", "not_found", "applied", "rejected", "canceled", "pending", "held", "captured", "voided", "hold_expired",
+	"expired", "not_found", "applied", "rejected", "canceled", "pending", "held", "captured", "voided", "hold_expired", "refund_deferred",
 }
 
 func (s WriteState) String() string { return formatEnum(writeStateNames, "state", uint8(s)) }

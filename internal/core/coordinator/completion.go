@@ -41,6 +41,8 @@ type completion[Request any] struct {
 	isReported  bool
 	isCongested bool
 	waiters     []waiter[Request]
+	// timeoutCause is what a waiter gets at its deadline.
+	timeoutCause WaitFailure
 }
 
 // AwaitFinishes answers request with result once every Finish of decision is committed, or fails it at deadline.
@@ -54,6 +56,17 @@ func (c *Coordinator[Request]) AwaitFinishes(decision *ledger.Decision, request 
 	awaited.waiters = append(awaited.waiters, waiter[Request]{request, *result, deadline})
 	if awaited.unacknowledged == 0 {
 		c.answerWaiters(awaited)
+	}
+}
+
+// MarkInheritedDecisions requires that the applied state has every decision of the earlier terms, and none of this one.
+func (c *Coordinator[Request]) MarkInheritedDecisions() {
+	for decision := range c.host.GetLedger().IterateDecisions {
+		inherited := c.completions[decision.ID]
+		if inherited == nil {
+			inherited = c.startCompletion(decision)
+		}
+		inherited.timeoutCause = FailureInheritedTimeout
 	}
 }
 
@@ -161,7 +174,7 @@ func (c *Coordinator[Request]) expireWaiters(tracked *completion[Request]) {
 	tracked.waiters = slices.DeleteFunc(tracked.waiters, func(waiting waiter[Request]) bool {
 		isExpired := c.host.GetNow() > waiting.deadline
 		if isExpired {
-			c.host.FailWaiter(waiting.request, false)
+			c.host.FailWaiter(waiting.request, tracked.timeoutCause)
 		}
 		return isExpired
 	})

@@ -40,8 +40,20 @@ type Host[Request any] interface {
 	ProposeEntry(entry *command.Command) uint64
 	Respond(request Request, result *command.Result)
 	// FailWaiter answers a caller whose outcome is decided, and not yet visible on every key.
-	FailWaiter(request Request, isLeaderChanged bool)
+	FailWaiter(request Request, cause WaitFailure)
 }
+
+// WaitFailure says why a caller's wait for the Finishes of a decision has ended without them.
+type WaitFailure uint8
+
+const (
+	// FailureTimeout means that no caller has learned the outcome.
+	FailureTimeout WaitFailure = iota
+	// FailureInheritedTimeout is the timeout for a decision of an earlier term, whose leader may have reported the outcome.
+	FailureInheritedTimeout
+	// FailureLeaderChanged ends the term.
+	FailureLeaderChanged
+)
 
 // Coordinator is the state of one leader for one term.
 type Coordinator[Request any] struct {
@@ -99,7 +111,7 @@ func (c *Coordinator[Request]) Abandon() {
 	}
 	for _, abandoned := range c.completionList {
 		for _, waiting := range abandoned.waiters {
-			c.host.FailWaiter(waiting.request, true)
+			c.host.FailWaiter(waiting.request, FailureLeaderChanged)
 		}
 	}
 }

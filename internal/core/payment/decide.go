@@ -165,14 +165,15 @@ func (s *State) FindAwaitedDecision(request *command.Command, keyHash uint64) *l
 	return s.ledger.FindDecisionOf(id)
 }
 
-// FindLookupDecision is FindAwaitedDecision for the Lookup of the write that resolve names, which also covers a closing.
-func (s *State) FindLookupDecision(resolve *command.Command, keyHash uint64) *ledger.Decision {
+// FindLookupDecision is FindAwaitedDecision for the Lookup of the write that resolve names, which has found state.
+// The caller of a closing does not wait for the decision that has opened the hold, so a Lookup after it must not either.
+func (s *State) FindLookupDecision(resolve *command.Command, keyHash uint64, state command.WriteState) *ledger.Decision {
 	if s.ledger.CountDecisions() == 0 {
 		return nil
 	}
 	id := s.outcomes.DigestRequest(resolve, keyHash).Identity
-	if closing := s.ledger.FindDecisionOf(id.DeriveClosing()); closing != nil {
-		return closing
+	if state != command.StateApplied && state != command.StateHeld {
+		id = id.DeriveClosing()
 	}
 	return s.ledger.FindDecisionOf(id)
 }

@@ -11,11 +11,13 @@ import (
 )
 
 type holdTable struct {
-	byIdentity  map[outcome.Identity]*hold
-	byDeadline  holdHeap
-	byKey       ledger.KeyIndex[hold]
-	totals      debitTotals
-	refundCount int64
+	byIdentity map[outcome.Identity]*hold
+	byDeadline holdHeap
+	byKey      ledger.KeyIndex[hold]
+	// refundsByKey has those of byKey that are deferred refunds.
+	refundsByKey ledger.KeyIndex[hold]
+	totals       debitTotals
+	refundCount  int64
 	// undatedCount counts the holds for which hold.isUndated is true.
 	undatedCount int64
 	legHoldCount int64
@@ -47,8 +49,17 @@ func (t *holdTable) countHold(counted *hold, sign int64) {
 	}
 	if t.totals.addDebit(&counted.debit, sign); counted.IsRefund() {
 		t.refundCount += sign
+		t.indexRefund(counted, sign)
 	} else if counted.isUndated() {
 		t.undatedCount += sign
+	}
+}
+
+func (t *holdTable) indexRefund(refund *hold, sign int64) {
+	if sign > 0 {
+		t.refundsByKey.AddItem(refund.KeyHash, refund.getPosition(), refund)
+	} else {
+		t.refundsByKey.ReplaceItem(refund.KeyHash, refund.getPosition(), refund, nil)
 	}
 }
 

@@ -1,7 +1,10 @@
 package payment
 
 import (
+	"bytes"
+
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/ledger"
 	"bunting.example/wqkv/internal/core/outcome"
 )
 
@@ -43,7 +46,21 @@ func (s *State) FindWriteState(resolve *command.Command, check command.Check) (a
 		answer.State = command.StateApplied
 		pending = s.transit.findByIdentity(digest.Identity)
 	}
+	isReturned := answer.State == command.StateVoided || answer.State == command.StateHoldExpired || answer.IsRefunded()
+	if isReturned && s.hasDeferredRefund(resolve, digest.KeyHash) {
+		answer.State = command.StateRefundDeferred
+	}
 	return answer, pending.share()
+}
+
+// hasDeferredRefund reports whether money of the write that resolve names waits to return to its key.
+func (s *State) hasDeferredRefund(resolve *command.Command, keyHash uint64) bool {
+	for _, refund := range s.holds.refundsByKey.IterateItems(keyHash, ledger.Position{}) {
+		if bytes.Equal(refund.From, resolve.Key) && new(refund.getOrigin()).HasIdentityOf(resolve) {
+			return true
+		}
+	}
+	return false
 }
 
 func classifyClosing(closing outcome.First) command.WriteState {

@@ -193,6 +193,14 @@ func (r *Replica) GetLeaderPosition() Position {
 	return r.log.last
 }
 
+// GetTermStartIndex returns the index of this leader's first entry, or 0 unless the replica leads.
+func (r *Replica) GetTermStartIndex() uint64 {
+	if !r.IsLeader() {
+		return 0
+	}
+	return r.leadership.termStartIndex
+}
+
 // HasCommittedInTerm reports whether the replica leads and has committed an entry of its own term.
 func (r *Replica) HasCommittedInTerm() bool {
 	return r.IsLeader() && r.log.commitIndex >= r.leadership.termStartIndex

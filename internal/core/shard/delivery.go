@@ -61,6 +61,8 @@ type delivery struct {
 	dispute command.Suspension
 	// isReported is true once a caller has been told that the transfer was applied.
 	isReported bool
+	// isInherited means that the debit is from an earlier term, whose leader may have reported the credit.
+	isInherited bool
 	// isCongested passes the credit's mark on to the callers, since they alone can slow the transfers to a busy shard.
 	isCongested bool
 	waiters     []waiter

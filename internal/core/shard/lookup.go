@@ -3,12 +3,17 @@ package shard
 // A Lookup is a read: any replica answers it after a barrier, from its store and a check of the archive.
 // The exception is a transfer in transit. Its caller is answered as soon as the destination has credited it, before
 // any entry of this shard says so. Only the leader knows of that, so only the leader may answer "pending".
+// The same holds for a payment with a decision. Two rules carry this across a change of leader:
+//   - A leader answers "pending" only for a payment of its own term, since an earlier leader may have reported any other.
+//   - A leader reports a credit only after it has committed an entry. A deposed leader then passes no further barrier.
 
 import (
 	"slices"
 	"time"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/lookup"
 	"bunting.example/wqkv/internal/core/payment"
 )
@@ -43,15 +48,45 @@ func (s *Shard) answerLookup(read passedRead, earlier command.Check) {
 		return
 	}
 	answer, pending := s.machine.getPayments().FindWriteState(&resolve, check)
+	decision := s.machine.getPayments().FindLookupDecision(&resolve, read.keyHash, answer.State)
 	switch {
-	case pending == nil && s.awaitLookupFinishes(read.request, &resolve, answer):
-	case pending == nil:
+	case answer.State == command.StateRefundDeferred && s.getVersion() < protocol.Version6:
+		s.fail(read.request, command.StatusUnavailable, command.RefusalNone, "the payment's money waits as a deferred refund, a state that needs protocol version 6")
+	case pending == nil && decision == nil:
 		s.respondToRead(read.request, answer.BuildResult())
-	case s.IsLeader():
+	case !s.IsLeader():
+		s.redirect(read.request, s.GetLeader())
+	case !s.payments.areInheritedMarked:
+		s.fail(read.request, command.StatusUnavailable, command.RefusalLeaderChanged, "the payment is unsettled, and the shard's new leader has yet to commit an entry")
+	case pending != nil:
 		s.transitLookups = append(s.transitLookups, transitLookup{read, pending, answer})
 	default:
-		s.redirect(read.request, s.GetLeader())
+		s.awaitFinishes(decision, paymentCaller{read.request, command.Lookup}, new(answer.BuildResult()))
 	}
+}
+
+// markInheritedPayments follows the application of a leader's first entry, so store has only the payments of earlier terms.
+func (s *Shard) markInheritedPayments(store *kv.Store) {
+	s.payments.areInheritedMarked = true
+	if store.IsRestoring() {
+		return // no leader of this cluster has sent a credit or a Finish
+	}
+	for unsettled := range store.GetPayments().IterateTransfers {
+		s.findOrStartDelivery(unsettled).isInherited = true
+	}
+	if s.getLedger().CountDecisions() > 0 {
+		s.getCoordinator().MarkInheritedDecisions()
+	}
+}
+
+// answerUnconfirmedLookup answers a Lookup whose payment another shard has not confirmed to this leader in time.
+func (s *Shard) answerUnconfirmedLookup(read request, isInherited bool) {
+	if isInherited {
+		s.fail(read, command.StatusUnavailable, command.RefusalNone,
+			"an earlier leader may have finished the payment, and the shard of one of its other keys has not confirmed that to the present leader")
+		return
+	}
+	s.respondToRead(read, command.LookupAnswer{State: command.StatePending}.BuildResult())
 }
 
 // advanceTransitLookups only observes the deliveries, which the leader starts and repeats in any case.
@@ -64,12 +99,12 @@ func (s *Shard) advanceTransitLookups() {
 		id := deliveryID{waiting.transfer.Destination, waiting.transfer.Sequence}
 		tracked := s.deliveries.findDelivery(id)
 		switch {
-		case !s.IsLeader() || s.machine.getPayments().FindTransfer(id.destination, id.sequence) != waiting.transfer:
+		case !s.payments.areInheritedMarked || s.machine.getPayments().FindTransfer(id.destination, id.sequence) != waiting.transfer:
 			ended = append(ended, waiting.passedRead)
 		case tracked != nil && tracked.state >= deliveryAnswered && tracked.refusal == command.ReasonNone:
 			s.respondToRead(waiting.request, waiting.credited.BuildResult())
 		case s.env.Now-waiting.receivedAt > resolveTimeout:
-			s.respondToRead(waiting.request, command.LookupAnswer{State: command.StatePending}.BuildResult())
+			s.answerUnconfirmedLookup(waiting.request, tracked != nil && tracked.isInherited)
 		default:
 			return false
 		}

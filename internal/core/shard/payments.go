@@ -20,6 +20,8 @@ type paymentLeader struct {
 	coordinator *coordinator.Coordinator[paymentCaller]
 	// isDefaultAssetLogged means that this leader's log has a SetDefaultAsset.
 	isDefaultAssetLogged bool
+	// areInheritedMarked means that this leader has applied its first entry; see markInheritedPayments.
+	areInheritedMarked bool
 }
 
 // paymentCaller is a request that waits for other shards.
@@ -175,21 +177,6 @@ func (s *Shard) awaitFinishes(decision *ledger.Decision, caller paymentCaller, r
 	s.getCoordinator().AwaitFinishes(decision, caller, result, caller.receivedAt+timeout)
 }
 
-// awaitLookupFinishes reports whether it has taken a Lookup, because its write has a decision.
-// Only the leader knows whether the caller of that write has been answered.
-func (s *Shard) awaitLookupFinishes(read request, resolve *command.Command, answer command.LookupAnswer) bool {
-	decision := s.machine.getPayments().FindLookupDecision(resolve, read.keyHash)
-	switch {
-	case decision == nil:
-		return false
-	case s.IsLeader():
-		s.awaitFinishes(decision, paymentCaller{read, command.Lookup}, new(answer.BuildResult()))
-	default:
-		s.redirect(read, s.GetLeader())
-	}
-	return true
-}
-
 // coordinatorHost implements coordinator.Host without adding its methods to the Shard's API.
 type coordinatorHost Shard
 
@@ -232,15 +219,15 @@ func (h *coordinatorHost) Respond(caller paymentCaller, result *command.Result) 
 	(*Shard)(h).respond(caller.request)
 }
 
-func (h *coordinatorHost) FailWaiter(caller paymentCaller, isLeaderChanged bool) {
-	s := (*Shard)(h)
+func (h *coordinatorHost) FailWaiter(caller paymentCaller, cause coordinator.WaitFailure) {
+	s, isLeaderChanged := (*Shard)(h), cause == coordinator.FailureLeaderChanged
 	switch {
 	case isLeaderChanged && caller.kind == command.Lookup:
 		s.redirect(caller.request, 0)
 	case isLeaderChanged:
 		s.fail(caller.request, command.StatusUnknown, command.RefusalLeaderChanged, "the leader stepped down before every key showed the payment")
 	case caller.kind == command.Lookup:
-		s.respondToRead(caller.request, command.LookupAnswer{State: command.StatePending}.BuildResult())
+		s.answerUnconfirmedLookup(caller.request, cause == coordinator.FailureInheritedTimeout)
 	case caller.kind == command.Resolve:
 		h.Respond(caller, &command.Result{Status: command.StatusNotFound, Reason: command.ReasonPending})
 	default:

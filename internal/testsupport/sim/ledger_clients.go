@@ -4,7 +4,7 @@ package sim
 // Amounts and bounds are small, so that reservations collide. ledger_oracle.go follows the committed logs, and this
 // file checks every answer against that:
 //   - An answer agrees with the payment's effect, which never changes afterwards.
-//   - Once a caller has an outcome, every key of the payment shows it.
+//   - Once a caller has an outcome, every key of the payment shows it, and no later Lookup has an earlier state.
 
 import (
 	"fmt"
@@ -60,10 +60,19 @@ type ledgerPayment struct {
 	reason     command.Reason
 	// isCaptured is set once the money is decided or credited, and isReturned once a closing has ruled that out.
 	isCaptured, isReturned bool
+	reported               reportedState
 	// linkPhase is phaseUnseen unless a link carries the transfer or the capture.
 	linkPhase paymentPhase
 	// finishes has the Finishes that are committed.
 	finishes []keyFinish
+}
+
+// reportedState is what callers have learned of a payment.
+type reportedState struct {
+	// isEnded follows an outcome, except that of an applied hold, for which it follows the closing.
+	isEnded bool
+	// finalState is the first final answer of a Lookup, or command.StateExpired.
+	finalState command.WriteState
 }
 
 type keyFinish struct {
@@ -235,9 +244,10 @@ func (c *cluster) sendLedgerFollowUp(subject *ledgerPayment, kind command.Kind) 
 	case command.Resolve:
 		c.sendOperation(c.buildLedgerResolve(subject))
 	case command.Lookup:
-		hadOutcome := subject.hasOutcome
+		hadOutcome, earlier := subject.hasOutcome, subject.reported
 		lookup := c.newCheckedOperation(subject.key, subject.command.BuildLookup(), func(result *command.Result) {
 			subject.checkLookupAnswer(result.GetLookupAnswer(), hadOutcome)
+			subject.checkLookupOrder(result.GetLookupAnswer().State, earlier)
 		})
 		c.sendWithRetries(lookup, pick(c.random, c.nodes...))
 	default:
@@ -280,6 +290,7 @@ func (p *ledgerPayment) requireOutcome(reason command.Reason) {
 	if !p.hasOutcome || p.reason != reason {
 		failf("exactly-once: payment %v was answered with %v; the logs have the outcome %v: %t", p.command.RequestID, reason, p.reason, p.hasOutcome)
 	}
+	p.reported.isEnded = p.reported.isEnded || reason != command.ReasonNone || !p.isHold()
 	switch {
 	case reason != command.ReasonNone:
 	case p.isHold():
@@ -317,7 +328,7 @@ func (p *ledgerPayment) requireClosing(isCaptured bool) {
 	if p.isCaptured != isCaptured {
 		failf("exactly-once: hold %v was answered as captured: %t; the logs have %t", p.command.RequestID, isCaptured, p.isCaptured)
 	}
-	p.isReturned = !isCaptured
+	p.isReturned, p.reported.isEnded = !isCaptured, true
 	if p.linkPhase == phaseUnseen {
 		p.requireFinishes(p.capturedLegs, true, isCaptured)
 	}
@@ -331,11 +342,43 @@ func (p *ledgerPayment) checkLookupAnswer(answer command.LookupAnswer, hadOutcom
 		p.requireOutcome(answer.Reason)
 	case command.StateCaptured, command.StateVoided, command.StateHoldExpired:
 		p.requireClosing(answer.State == command.StateCaptured)
+	case command.StateRefundDeferred:
+		if p.isHold() {
+			p.requireClosing(false)
+		} else {
+			p.requireOutcome(answer.Reason)
+		}
 	case command.StateNotFound:
 		if hadOutcome {
 			failf("exactly-once: a Lookup does not find payment %v, which had an outcome", p.command.RequestID)
 		}
 	}
+}
+
+// checkLookupOrder checks the state from a Lookup that began after callers had learned earlier.
+func (p *ledgerPayment) checkLookupOrder(state command.WriteState, earlier reportedState) {
+	isOpen := state == command.StateNotFound || state == command.StatePending || state == command.StateHeld
+	switch {
+	case state == command.StateExpired:
+	case isOpen && earlier.isEnded || earlier.finalState != command.StateExpired && state != earlier.finalState:
+		failf("order: a Lookup of payment %v has the state %v after callers had learned %+v", p.command.RequestID, state, earlier)
+	case isOpen || state == command.StateRefundDeferred:
+	case state == command.StateApplied && p.isHold():
+		failf("order: the hold %v has the state of a payment without a hold", p.command.RequestID)
+	case state != command.StateApplied && state != command.StateCaptured && p.hasDeferredRefund():
+		failf("order: payment %v has the state %v, and its money has not returned", p.command.RequestID, state)
+	default:
+		p.reported.finalState = state
+	}
+}
+
+func (p *ledgerPayment) hasDeferredRefund() bool {
+	list := command.ListHoldsArguments{Limit: command.MaxListedHolds}.BuildCommand(p.key.name)
+	page, err := new(p.key.shard.readStore(list)).GetHoldPage()
+	requireNoError("decode a page of holds", err)
+	return slices.ContainsFunc(page.Holds, func(open command.OpenHold) bool {
+		return open.IsDeferredRefund && open.Origin.HasIdentityOf(&p.command)
+	})
 }
 
 // findUnfinishedLedgerWork describes money that is in no balance yet. It repairs the keys that defer a credit.

@@ -15,8 +15,8 @@ func newLookupCommand() *cobra.Command {
 		Use:   "lookup KEY",
 		Short: "Print the state of a write or a payment, and change nothing",
 		Long: "Print the state of the write with an identity. For a payment, KEY is its FROM. The state is applied, rejected,\n" +
-			"canceled or pending; for a hold also held, captured, voided or hold_expired; not_found, which is not final (see\n" +
-			"`wqkv resolve`); or expired, if the outcome may have been forgotten.\n" +
+			"canceled or pending; for a hold also held, captured, voided or hold_expired; refund_deferred, while returned money\n" +
+			"does not fit its key; not_found, which is not final (see `wqkv resolve`); or expired, if the outcome may have been forgotten.\n" +
 			"The exit code is 3 for not_found, 6 for expired, and 0 for every other state.",
 		Example: `  wqkv lookup account/1 --idempotency-key order-4711
   wqkv lookup account/1 --request-id "$id" --json`,

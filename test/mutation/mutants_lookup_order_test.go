@@ -1,0 +1,31 @@
+package mutation
+
+func init() {
+	mutants = append(mutants, []mutant{
+		{
+			name: "inherited_transfer_is_pending", file: "core/shard/lookup.go",
+			original: "(unsettled).isInherited = true", replacement: "(unsettled)",
+			testPackage: "core/engine", testName: "TestNextLeaderDoesNotReportAcknowledgedTransferAsPending",
+		},
+		{
+			name: "inherited_decision_is_pending", file: "core/coordinator/completion.go",
+			original: "timeoutCause = FailureInheritedTimeout", replacement: "timeoutCause = FailureTimeout",
+			testPackage: "core/engine", testName: "TestNextLeaderDoesNotReportAcknowledgedDecisionAsPending",
+		},
+		{
+			name: "lookup_reports_credit_before_first_commit", file: "core/shard/lookup.go",
+			original: "case !s.payments.areInheritedMarked:", replacement: "case !s.payments.areInheritedMarked:\ns.respondToRead(read.request, answer.BuildResult())\ncase false:",
+			testPackage: "core/engine", testName: "TestLeaderReportsNoCreditBeforeItsFirstCommit",
+		},
+		{
+			name: "closed_hold_awaits_its_opening", file: "core/payment/decide.go",
+			original: "state != command.StateApplied && state != command.StateHeld", replacement: "s.ledger.FindDecisionOf(id.DeriveClosing()) != nil",
+			testPackage: "core/engine", testName: "TestVoidedHoldIsNotPendingForItsOpening",
+		},
+		{
+			name: "lookup_ignores_deferred_refund", file: "core/payment/write_state.go",
+			original: "if isReturned && s.", replacement: "if false && isReturned && s.",
+			testPackage: "core/engine", testName: "TestLookupHasNoFinalStateWhileRefundIsDeferred",
+		},
+	}...)
+}
