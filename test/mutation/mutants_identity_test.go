@@ -46,8 +46,8 @@ func init() {
 			original: "IsUnkeyedMatch = s.legacy == nil", replacement: "IsUnkeyedMatch = false",
 		},
 		{
-			name: "hold_without_closing_counts_as_paid", file: "core/payment/write_state.go", testName: "TestLookupOfHoldWithoutItsClosingIsExpired",
-			original: "isClosed || first.IsHold ||", replacement: "isClosed ||",
+			name: "hold_without_closing_counts_as_paid", file: "core/payment/unmarked_holds.go", testName: "TestLookupOfHoldWithoutItsClosingIsExpired",
+			original: "case first.IsHold:", replacement: "case false:",
 		},
 		{
 			name: "closed_earlier_hold_refuses_its_resend", file: "core/outcome/digest.go", testName: "TestUnkeyedRecordAnswersNoOtherKey",

@@ -27,5 +27,15 @@ func init() {
 			original: "if isReturned && s.", replacement: "if false && isReturned && s.",
 			testPackage: "core/engine", testName: "TestLookupHasNoFinalStateWhileRefundIsDeferred",
 		},
+		{
+			name: "upgrade_forgets_unmarked_holds", file: "core/kv/version.go",
+			original: "NoteUnmarkedHolds(s.ConvertToVersion(index))", replacement: "NoteUnmarkedHolds(0)",
+			testPackage: "core/outcome", testName: "TestLookupOfUnmarkedHoldWithoutItsClosingIsExpired",
+		},
+		{
+			name: "decision_of_hold_has_no_mark", file: "core/payment/decide.go",
+			original: "decision.First.IsHold = true", replacement: "",
+			testPackage: "core/ledger", testName: "TestLateSettlementOfOpeningDoesNotOutlastClosing",
+		},
 	}...)
 }

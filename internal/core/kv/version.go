@@ -69,10 +69,14 @@ func (s *Store) applySetVersion(index uint64, arguments command.SetVersionArgume
 	if arguments.Version <= s.version {
 		return
 	}
+	hasUnmarkedHolds := s.version < protocol.Version6 && !s.isNew()
 	if s.version < protocol.Version5 {
 		s.convertToVersion5(arguments)
 	}
 	s.raiseVersion(arguments.Version)
+	if hasUnmarkedHolds {
+		s.payments.NoteUnmarkedHolds(s.ConvertToVersion(index))
+	}
 	if s.hasHistory {
 		s.conversionIndex = index
 	}

@@ -32,6 +32,7 @@ func (s *View) iterateSections(yield stateformat.YieldSection) {
 		s.yieldArchive,
 		s.Payments.YieldTransit,
 		s.Payments.YieldHolds,
+		s.Payments.YieldUnmarkedHolds,
 		s.Payments.Ledger.YieldSections,
 		s.History.YieldSections,
 	} {

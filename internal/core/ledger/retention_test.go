@@ -57,10 +57,15 @@ func TestLateSettlementOfOpeningDoesNotOutlastClosing(t *testing.T) {
 	closing := first.GetPayments().FindAwaitedDecision(&void, command.HashKey(void.Key))
 	first.Execute(command.Command{Kind: command.SettleDecisions, Value: command.SettledDecision{AttemptID: closing.ID}.AppendTo([]byte{0})})
 	passRetention(c)
+	expectExpiredState := func() {
+		t.Helper()
+		resolve := hold.BuildResolve()
+		if answer, _ := first.GetPayments().FindWriteState(&resolve, first.CheckWrite(resolve)); answer.State != command.StateExpired {
+			t.Errorf("the voided hold has the state %v, expected %v", answer.State, command.StateExpired)
+		}
+	}
+	expectExpiredState() // the decision of the opening has a copy of its outcome
 	c.FinishDecisions(true)
 	expectReturned(t, c)
-	resolve := hold.BuildResolve()
-	if answer, _ := first.GetPayments().FindWriteState(&resolve, first.CheckWrite(resolve)); answer.State != command.StateExpired {
-		t.Errorf("the voided hold has the state %v, expected %v", answer.State, command.StateExpired)
-	}
+	expectExpiredState()
 }

@@ -41,6 +41,38 @@ func TestLookupOfHoldWithoutItsClosingIsExpired(t *testing.T) {
 	})
 }
 
+func TestLookupOfUnmarkedHoldWithoutItsClosingIsExpired(t *testing.T) {
+	kvtest.RunAtVersion(t, protocol.Version5, checkUnmarkedHoldWithoutClosing)
+}
+
+func checkUnmarkedHoldWithoutClosing(t *testing.T) {
+	kvtest.RunWithEachIdentity(t, func(t *testing.T, identify func(command.Command) command.Command) {
+		c := newTimedCluster(t)
+		deposit := identify(kvtest.BuildAdd("a", 1))
+		hold := identify(kvtest.BuildTransfer("a", "b", 1, 5000))
+		c.ExpectOutcome(deposit, "applied")
+		c.ExpectOutcome(hold, "applied")
+		c.Execute(kvtest.DeriveCommand(command.Capture, hold, 0))
+		c.archiveTail()
+		c.DeliverTransfers()
+		c.archiveTail()
+		c.expectWriteState(deposit, command.StateApplied)
+		c.expectWriteState(hold, command.StateCaptured)
+
+		rollBack := c.SaveShard(0)
+		c.dropFile(c.listFiles()[0])
+		c.expectWriteState(hold, command.StateExpired)
+		rollBack()
+
+		c.Execute(kvtest.BuildSetVersion())
+		marked := identify(kvtest.BuildAdd("a", 2))
+		c.ExpectOutcome(marked, "applied")
+		c.dropFile(c.listFiles()[0])
+		c.expectWriteState(hold, command.StateExpired)
+		c.expectWriteState(marked, command.StateApplied)
+	})
+}
+
 func TestOutcomeOfHoldHasNoMarkBeforeVersion6(t *testing.T) {
 	kvtest.RunAtVersion(t, protocol.Version5, checkHoldHasNoMark)
 }

@@ -59,6 +59,7 @@ func (s *State) commitTransfer(request *command.Command, digest *outcome.Digest,
 	if request.Transfer.HoldTimeoutMs > 0 {
 		cause.Kind = history.KindHold
 		decision.RequestMs = outcome.Retained
+		decision.First.IsHold = true
 		context.FirstKey = request.Key
 		context.ExpiresAtMs = request.Transfer.ExpiresAtMs
 		s.ledger.AddHeldAmount(first, amount)

@@ -30,6 +30,8 @@ type State struct {
 	clock      holdClock
 	// version is that of the shard, or 0 while legacy is set.
 	version protocol.Version
+	// minMarkedVersion is the lowest version from which the outcome of every hold has its mark; see unmarked_holds.go.
+	minMarkedVersion uint64
 	// legacy is nil from protocol version 5 on.
 	legacy LegacyRules
 	// scratch has the Value of the last result.

@@ -19,6 +19,8 @@ type View struct {
 	holds      []*hold
 	writtenOff []command.ReportedTransfer
 	clock      holdClock
+
+	minMarkedVersion uint64
 }
 
 // OpenView audits s, and copies one pointer for each hold and each transfer.
@@ -30,6 +32,8 @@ func (s *State) OpenView() View {
 		holds:       slices.Clone(s.holds.byDeadline),
 		writtenOff:  s.writtenOff,
 		clock:       s.clock,
+
+		minMarkedVersion: s.minMarkedVersion,
 	}
 }
 
@@ -107,6 +111,8 @@ func (s *State) LoadSection(tag stateformat.SectionTag, fields *codec.Reader) bo
 		s.clock.logged.UnixMs = fields.Varint()
 	case stateformat.WallOffsetSection:
 		s.clock.wallOffsetMs = fields.Varint()
+	case stateformat.UnmarkedHoldsSection:
+		s.minMarkedVersion = fields.Uvarint()
 	case stateformat.WallClockSection:
 		s.clock.legacyWallClock.LoadOffsets(fields)
 		s.clock.hasLegacyWallClock = true

@@ -32,7 +32,7 @@ func (s *State) FindWriteState(resolve *command.Command, check command.Check) (a
 		answer.Reason = closing.Reason
 		answer.FailedLeg = closing.FailedLeg
 		pending = s.transit.findByIdentity(closingID)
-	case isClosed || first.IsHold || first.Reason == command.ReasonExpired || isForgettable && (!found || first.IsPresumedCancellation()):
+	case isClosed || s.mayBeClosedHold(resolve, digest, first) || first.Reason == command.ReasonExpired || isForgettable && (!found || first.IsPresumedCancellation()):
 		answer = command.LookupAnswer{State: command.StateExpired}
 	case !found:
 		answer.State = command.StateNotFound

@@ -377,7 +377,7 @@ func (p *ledgerPayment) hasDeferredRefund() bool {
 	page, err := new(p.key.shard.readStore(list)).GetHoldPage()
 	requireNoError("decode a page of holds", err)
 	return slices.ContainsFunc(page.Holds, func(open command.OpenHold) bool {
-		return open.IsDeferredRefund && open.Origin.HasIdentityOf(&p.command)
+		return open.IsDeferredRefund && open.HasIdentityOf(&p.command)
 	})
 }
 
