@@ -1258,8 +1258,12 @@ type ShardStatus struct {
 	ResourceLimit string `protobuf:"bytes,30,opt,name=resource_limit,json=resourceLimit,proto3" json:"resource_limit,omitempty"`
 	// On the leader: the shard has yet to commit the settings of the leader's cluster map.
 	SettingsPending bool `protobuf:"varint,40,opt,name=settings_pending,json=settingsPending,proto3" json:"settings_pending,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// On the leader: the members that lack archive files.
+	IncompleteMembers []*IncompleteMember `protobuf:"bytes,31,rep,name=incomplete_members,json=incompleteMembers,proto3" json:"incomplete_members,omitempty"`
+	// The node has yet to find its archive files, so archive may count too many as missing.
+	ListingArchive bool `protobuf:"varint,32,opt,name=listing_archive,json=listingArchive,proto3" json:"listing_archive,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -1505,6 +1509,20 @@ func (x *ShardStatus) GetResourceLimit() string {
 func (x *ShardStatus) GetSettingsPending() bool {
 	if x != nil {
 		return x.SettingsPending
+	}
+	return false
+}
+
+func (x *ShardStatus) GetIncompleteMembers() []*IncompleteMember {
+	if x != nil {
+		return x.IncompleteMembers
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetListingArchive() bool {
+	if x != nil {
+		return x.ListingArchive
 	}
 	return false
 }
@@ -4498,7 +4516,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"2\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05votes\x18\x02 \x01(\rR\x05votes\"\xc1\b\n" +
+	"\x05votes\x18\x02 \x01(\rR\x05votes\"\xb4\t\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -4536,7 +4554,9 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\aarchive\x18\x1c \x01(\v2\x16.wqkv.v1.ArchiveStatusR\aarchive\x120\n" +
 	"\x14lacks_archive_copies\x18\x1d \x01(\bR\x12lacksArchiveCopies\x12%\n" +
 	"\x0eresource_limit\x18\x1e \x01(\tR\rresourceLimit\x12)\n" +
-	"\x10settings_pending\x18( \x01(\bR\x0fsettingsPending\"\xff\x01\n" +
+	"\x10settings_pending\x18( \x01(\bR\x0fsettingsPending\x12H\n" +
+	"\x12incomplete_members\x18\x1f \x03(\v2\x19.wqkv.v1.IncompleteMemberR\x11incompleteMembers\x12'\n" +
+	"\x0flisting_archive\x18  \x01(\bR\x0elistingArchive\"\xff\x01\n" +
 	"\n" +
 	"PeerHealth\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -4899,11 +4919,12 @@ var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*durationpb.Duration)(nil),     // 56: google.protobuf.Duration
 	(*timestamppb.Timestamp)(nil),   // 57: google.protobuf.Timestamp
 	(*ArchiveStatus)(nil),           // 58: wqkv.v1.ArchiveStatus
-	(*Load)(nil),                    // 59: wqkv.v1.Load
-	(*Event)(nil),                   // 60: wqkv.v1.Event
-	(*UnavailableFile)(nil),         // 61: wqkv.v1.UnavailableFile
-	(*DiskForecast)(nil),            // 62: wqkv.v1.DiskForecast
-	(*RequestRate)(nil),             // 63: wqkv.v1.RequestRate
+	(*IncompleteMember)(nil),        // 59: wqkv.v1.IncompleteMember
+	(*Load)(nil),                    // 60: wqkv.v1.Load
+	(*Event)(nil),                   // 61: wqkv.v1.Event
+	(*UnavailableFile)(nil),         // 62: wqkv.v1.UnavailableFile
+	(*DiskForecast)(nil),            // 63: wqkv.v1.DiskForecast
+	(*RequestRate)(nil),             // 64: wqkv.v1.RequestRate
 }
 var file_wqkv_v1_admin_proto_depIdxs = []int32{
 	56, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
@@ -4922,99 +4943,100 @@ var file_wqkv_v1_admin_proto_depIdxs = []int32{
 	16, // 13: wqkv.v1.ShardStatus.previous_members:type_name -> wqkv.v1.Member
 	50, // 14: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
 	58, // 15: wqkv.v1.ShardStatus.archive:type_name -> wqkv.v1.ArchiveStatus
-	13, // 16: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
-	17, // 17: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
-	18, // 18: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
-	53, // 19: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
-	59, // 20: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
-	60, // 21: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
-	19, // 22: wqkv.v1.NodeStatus.suppressions:type_name -> wqkv.v1.Suppression
-	20, // 23: wqkv.v1.NodeStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
-	11, // 24: wqkv.v1.NodeStatus.old_forms:type_name -> wqkv.v1.OldFormUse
-	58, // 25: wqkv.v1.NodeStatus.archive:type_name -> wqkv.v1.ArchiveStatus
-	61, // 26: wqkv.v1.NodeStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
-	62, // 27: wqkv.v1.NodeStatus.disk:type_name -> wqkv.v1.DiskForecast
-	63, // 28: wqkv.v1.NodeStatus.hot_keys:type_name -> wqkv.v1.RequestRate
-	63, // 29: wqkv.v1.NodeStatus.hot_shards:type_name -> wqkv.v1.RequestRate
-	59, // 30: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
-	19, // 31: wqkv.v1.NodeSummary.suppressions:type_name -> wqkv.v1.Suppression
-	58, // 32: wqkv.v1.NodeSummary.archive:type_name -> wqkv.v1.ArchiveStatus
-	62, // 33: wqkv.v1.NodeSummary.disk:type_name -> wqkv.v1.DiskForecast
-	0,  // 34: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
-	24, // 35: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
-	17, // 36: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
-	59, // 37: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
-	60, // 38: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
-	50, // 39: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
-	20, // 40: wqkv.v1.ClusterStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
-	11, // 41: wqkv.v1.ClusterStatus.old_forms:type_name -> wqkv.v1.OldFormUse
-	58, // 42: wqkv.v1.ClusterStatus.archive:type_name -> wqkv.v1.ArchiveStatus
-	61, // 43: wqkv.v1.ClusterStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
-	27, // 44: wqkv.v1.ClusterStatus.critical_zones:type_name -> wqkv.v1.CriticalZone
-	26, // 45: wqkv.v1.ClusterStatus.partitions:type_name -> wqkv.v1.Partition
-	63, // 46: wqkv.v1.ClusterStatus.hot_keys:type_name -> wqkv.v1.RequestRate
-	63, // 47: wqkv.v1.ClusterStatus.hot_shards:type_name -> wqkv.v1.RequestRate
-	16, // 48: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
-	27, // 49: wqkv.v1.MembershipResponse.critical_zones:type_name -> wqkv.v1.CriticalZone
-	56, // 50: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
-	56, // 51: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
-	54, // 52: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	38, // 53: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
-	38, // 54: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
-	56, // 55: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
-	56, // 56: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
-	41, // 57: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
-	55, // 58: wqkv.v1.InstallMapRequest.address_hints:type_name -> wqkv.v1.InstallMapRequest.AddressHintsEntry
-	56, // 59: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
-	12, // 60: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
-	14, // 61: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
-	21, // 62: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
-	23, // 63: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
-	28, // 64: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
-	29, // 65: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
-	30, // 66: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
-	31, // 67: wqkv.v1.Admin.AdmitNode:input_type -> wqkv.v1.AdmitNodeRequest
-	33, // 68: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
-	34, // 69: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
-	35, // 70: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
-	7,  // 71: wqkv.v1.Admin.GetSettings:input_type -> wqkv.v1.GetSettingsRequest
-	8,  // 72: wqkv.v1.Admin.SetSettings:input_type -> wqkv.v1.SetSettingsRequest
-	1,  // 73: wqkv.v1.Admin.GetImportGrants:input_type -> wqkv.v1.GetImportGrantsRequest
-	37, // 74: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
-	40, // 75: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
-	43, // 76: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
-	45, // 77: wqkv.v1.Admin.GrantTrust:input_type -> wqkv.v1.GrantTrustRequest
-	46, // 78: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
-	3,  // 79: wqkv.v1.Admin.CheckArchiveFile:input_type -> wqkv.v1.CheckArchiveFileRequest
-	5,  // 80: wqkv.v1.Admin.DropArchiveFile:input_type -> wqkv.v1.DropArchiveFileRequest
-	48, // 81: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
-	13, // 82: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
-	15, // 83: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
-	22, // 84: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
-	25, // 85: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
-	17, // 86: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
-	17, // 87: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
-	36, // 88: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
-	32, // 89: wqkv.v1.Admin.AdmitNode:output_type -> wqkv.v1.AdmitNodeResponse
-	36, // 90: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
-	36, // 91: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
-	36, // 92: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
-	10, // 93: wqkv.v1.Admin.GetSettings:output_type -> wqkv.v1.SettingList
-	10, // 94: wqkv.v1.Admin.SetSettings:output_type -> wqkv.v1.SettingList
-	2,  // 95: wqkv.v1.Admin.GetImportGrants:output_type -> wqkv.v1.ImportGrants
-	39, // 96: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
-	42, // 97: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
-	44, // 98: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
-	47, // 99: wqkv.v1.Admin.GrantTrust:output_type -> wqkv.v1.TrustDisksResponse
-	47, // 100: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
-	4,  // 101: wqkv.v1.Admin.CheckArchiveFile:output_type -> wqkv.v1.ArchiveFileCopy
-	6,  // 102: wqkv.v1.Admin.DropArchiveFile:output_type -> wqkv.v1.DropArchiveFileResponse
-	49, // 103: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
-	82, // [82:104] is the sub-list for method output_type
-	60, // [60:82] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	59, // 16: wqkv.v1.ShardStatus.incomplete_members:type_name -> wqkv.v1.IncompleteMember
+	13, // 17: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
+	17, // 18: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
+	18, // 19: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
+	53, // 20: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
+	60, // 21: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
+	61, // 22: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
+	19, // 23: wqkv.v1.NodeStatus.suppressions:type_name -> wqkv.v1.Suppression
+	20, // 24: wqkv.v1.NodeStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
+	11, // 25: wqkv.v1.NodeStatus.old_forms:type_name -> wqkv.v1.OldFormUse
+	58, // 26: wqkv.v1.NodeStatus.archive:type_name -> wqkv.v1.ArchiveStatus
+	62, // 27: wqkv.v1.NodeStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
+	63, // 28: wqkv.v1.NodeStatus.disk:type_name -> wqkv.v1.DiskForecast
+	64, // 29: wqkv.v1.NodeStatus.hot_keys:type_name -> wqkv.v1.RequestRate
+	64, // 30: wqkv.v1.NodeStatus.hot_shards:type_name -> wqkv.v1.RequestRate
+	60, // 31: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
+	19, // 32: wqkv.v1.NodeSummary.suppressions:type_name -> wqkv.v1.Suppression
+	58, // 33: wqkv.v1.NodeSummary.archive:type_name -> wqkv.v1.ArchiveStatus
+	63, // 34: wqkv.v1.NodeSummary.disk:type_name -> wqkv.v1.DiskForecast
+	0,  // 35: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
+	24, // 36: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
+	17, // 37: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
+	60, // 38: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
+	61, // 39: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
+	50, // 40: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	20, // 41: wqkv.v1.ClusterStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
+	11, // 42: wqkv.v1.ClusterStatus.old_forms:type_name -> wqkv.v1.OldFormUse
+	58, // 43: wqkv.v1.ClusterStatus.archive:type_name -> wqkv.v1.ArchiveStatus
+	62, // 44: wqkv.v1.ClusterStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
+	27, // 45: wqkv.v1.ClusterStatus.critical_zones:type_name -> wqkv.v1.CriticalZone
+	26, // 46: wqkv.v1.ClusterStatus.partitions:type_name -> wqkv.v1.Partition
+	64, // 47: wqkv.v1.ClusterStatus.hot_keys:type_name -> wqkv.v1.RequestRate
+	64, // 48: wqkv.v1.ClusterStatus.hot_shards:type_name -> wqkv.v1.RequestRate
+	16, // 49: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
+	27, // 50: wqkv.v1.MembershipResponse.critical_zones:type_name -> wqkv.v1.CriticalZone
+	56, // 51: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
+	56, // 52: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
+	54, // 53: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	38, // 54: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
+	38, // 55: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
+	56, // 56: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
+	56, // 57: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
+	41, // 58: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
+	55, // 59: wqkv.v1.InstallMapRequest.address_hints:type_name -> wqkv.v1.InstallMapRequest.AddressHintsEntry
+	56, // 60: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
+	12, // 61: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
+	14, // 62: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
+	21, // 63: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
+	23, // 64: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
+	28, // 65: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
+	29, // 66: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
+	30, // 67: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
+	31, // 68: wqkv.v1.Admin.AdmitNode:input_type -> wqkv.v1.AdmitNodeRequest
+	33, // 69: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
+	34, // 70: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
+	35, // 71: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
+	7,  // 72: wqkv.v1.Admin.GetSettings:input_type -> wqkv.v1.GetSettingsRequest
+	8,  // 73: wqkv.v1.Admin.SetSettings:input_type -> wqkv.v1.SetSettingsRequest
+	1,  // 74: wqkv.v1.Admin.GetImportGrants:input_type -> wqkv.v1.GetImportGrantsRequest
+	37, // 75: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
+	40, // 76: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
+	43, // 77: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
+	45, // 78: wqkv.v1.Admin.GrantTrust:input_type -> wqkv.v1.GrantTrustRequest
+	46, // 79: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
+	3,  // 80: wqkv.v1.Admin.CheckArchiveFile:input_type -> wqkv.v1.CheckArchiveFileRequest
+	5,  // 81: wqkv.v1.Admin.DropArchiveFile:input_type -> wqkv.v1.DropArchiveFileRequest
+	48, // 82: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
+	13, // 83: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
+	15, // 84: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
+	22, // 85: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
+	25, // 86: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
+	17, // 87: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
+	17, // 88: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
+	36, // 89: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
+	32, // 90: wqkv.v1.Admin.AdmitNode:output_type -> wqkv.v1.AdmitNodeResponse
+	36, // 91: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
+	36, // 92: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
+	36, // 93: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
+	10, // 94: wqkv.v1.Admin.GetSettings:output_type -> wqkv.v1.SettingList
+	10, // 95: wqkv.v1.Admin.SetSettings:output_type -> wqkv.v1.SettingList
+	2,  // 96: wqkv.v1.Admin.GetImportGrants:output_type -> wqkv.v1.ImportGrants
+	39, // 97: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
+	42, // 98: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
+	44, // 99: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
+	47, // 100: wqkv.v1.Admin.GrantTrust:output_type -> wqkv.v1.TrustDisksResponse
+	47, // 101: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
+	4,  // 102: wqkv.v1.Admin.CheckArchiveFile:output_type -> wqkv.v1.ArchiveFileCopy
+	6,  // 103: wqkv.v1.Admin.DropArchiveFile:output_type -> wqkv.v1.DropArchiveFileResponse
+	49, // 104: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
+	83, // [83:105] is the sub-list for method output_type
+	61, // [61:83] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_admin_proto_init() }

@@ -33,7 +33,9 @@ type ArchiveStatus struct {
 	// The recent outcomes and changes, which are in memory and not yet in a file.
 	TailBytes uint64 `protobuf:"varint,5,opt,name=tail_bytes,json=tailBytes,proto3" json:"tail_bytes,omitempty"`
 	// The part of file_bytes that has history.
-	HistoryBytes  uint64 `protobuf:"varint,6,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
+	HistoryBytes uint64 `protobuf:"varint,6,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
+	// Of one replica: how many tails have become files. A replica with a lower count has an older catalog.
+	TailCount     uint64 `protobuf:"varint,7,opt,name=tail_count,json=tailCount,proto3" json:"tail_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,6 +112,76 @@ func (x *ArchiveStatus) GetHistoryBytes() uint64 {
 	return 0
 }
 
+func (x *ArchiveStatus) GetTailCount() uint64 {
+	if x != nil {
+		return x.TailCount
+	}
+	return 0
+}
+
+// IncompleteMember is a member of a shard that is not known to have every archive file.
+type IncompleteMember struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// If the member is a substitute: the node that it replaces, provided that this node has the old files.
+	Keeper string `protobuf:"bytes,2,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	// The member should have the files, and another node may provide them.
+	Fetching      bool `protobuf:"varint,3,opt,name=fetching,proto3" json:"fetching,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IncompleteMember) Reset() {
+	*x = IncompleteMember{}
+	mi := &file_wqkv_v1_archive_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IncompleteMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IncompleteMember) ProtoMessage() {}
+
+func (x *IncompleteMember) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_archive_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IncompleteMember.ProtoReflect.Descriptor instead.
+func (*IncompleteMember) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_archive_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *IncompleteMember) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *IncompleteMember) GetKeeper() string {
+	if x != nil {
+		return x.Keeper
+	}
+	return ""
+}
+
+func (x *IncompleteMember) GetFetching() bool {
+	if x != nil {
+		return x.Fetching
+	}
+	return false
+}
+
 // UnavailableFile is an archive file that a replica lacks, and that no node within its reach could provide.
 type UnavailableFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -130,7 +202,7 @@ type UnavailableFile struct {
 
 func (x *UnavailableFile) Reset() {
 	*x = UnavailableFile{}
-	mi := &file_wqkv_v1_archive_proto_msgTypes[1]
+	mi := &file_wqkv_v1_archive_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -142,7 +214,7 @@ func (x *UnavailableFile) String() string {
 func (*UnavailableFile) ProtoMessage() {}
 
 func (x *UnavailableFile) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_archive_proto_msgTypes[1]
+	mi := &file_wqkv_v1_archive_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -155,7 +227,7 @@ func (x *UnavailableFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnavailableFile.ProtoReflect.Descriptor instead.
 func (*UnavailableFile) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_archive_proto_rawDescGZIP(), []int{1}
+	return file_wqkv_v1_archive_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *UnavailableFile) GetShard() uint32 {
@@ -224,7 +296,7 @@ type DiskForecast struct {
 
 func (x *DiskForecast) Reset() {
 	*x = DiskForecast{}
-	mi := &file_wqkv_v1_archive_proto_msgTypes[2]
+	mi := &file_wqkv_v1_archive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +308,7 @@ func (x *DiskForecast) String() string {
 func (*DiskForecast) ProtoMessage() {}
 
 func (x *DiskForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_archive_proto_msgTypes[2]
+	mi := &file_wqkv_v1_archive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +321,7 @@ func (x *DiskForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskForecast.ProtoReflect.Descriptor instead.
 func (*DiskForecast) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_archive_proto_rawDescGZIP(), []int{2}
+	return file_wqkv_v1_archive_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DiskForecast) GetRoomBytes() uint64 {
@@ -284,7 +356,7 @@ var File_wqkv_v1_archive_proto protoreflect.FileDescriptor
 
 const file_wqkv_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x15wqkv/v1/archive.proto\x12\awqkv.v1\"\xdb\x01\n" +
+	"\x15wqkv/v1/archive.proto\x12\awqkv.v1\"\xfa\x01\n" +
 	"\rArchiveStatus\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1d\n" +
@@ -294,7 +366,13 @@ const file_wqkv_v1_archive_proto_rawDesc = "" +
 	"\rmissing_bytes\x18\x04 \x01(\x04R\fmissingBytes\x12\x1d\n" +
 	"\n" +
 	"tail_bytes\x18\x05 \x01(\x04R\ttailBytes\x12#\n" +
-	"\rhistory_bytes\x18\x06 \x01(\x04R\fhistoryBytes\"\xdc\x01\n" +
+	"\rhistory_bytes\x18\x06 \x01(\x04R\fhistoryBytes\x12\x1d\n" +
+	"\n" +
+	"tail_count\x18\a \x01(\x04R\ttailCount\"Z\n" +
+	"\x10IncompleteMember\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
+	"\x06keeper\x18\x02 \x01(\tR\x06keeper\x12\x1a\n" +
+	"\bfetching\x18\x03 \x01(\bR\bfetching\"\xdc\x01\n" +
 	"\x0fUnavailableFile\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -326,11 +404,12 @@ func file_wqkv_v1_archive_proto_rawDescGZIP() []byte {
 	return file_wqkv_v1_archive_proto_rawDescData
 }
 
-var file_wqkv_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_wqkv_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_wqkv_v1_archive_proto_goTypes = []any{
-	(*ArchiveStatus)(nil),   // 0: wqkv.v1.ArchiveStatus
-	(*UnavailableFile)(nil), // 1: wqkv.v1.UnavailableFile
-	(*DiskForecast)(nil),    // 2: wqkv.v1.DiskForecast
+	(*ArchiveStatus)(nil),    // 0: wqkv.v1.ArchiveStatus
+	(*IncompleteMember)(nil), // 1: wqkv.v1.IncompleteMember
+	(*UnavailableFile)(nil),  // 2: wqkv.v1.UnavailableFile
+	(*DiskForecast)(nil),     // 3: wqkv.v1.DiskForecast
 }
 var file_wqkv_v1_archive_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -345,14 +424,14 @@ func file_wqkv_v1_archive_proto_init() {
 	if File_wqkv_v1_archive_proto != nil {
 		return
 	}
-	file_wqkv_v1_archive_proto_msgTypes[2].OneofWrappers = []any{}
+	file_wqkv_v1_archive_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wqkv_v1_archive_proto_rawDesc), len(file_wqkv_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,6 +17,8 @@ type Key struct {
 type Disk interface {
 	// ListKeys returns the durable files in ascending order. Their content may have been damaged since it was saved.
 	ListKeys() []Key
+	// MeasureFile returns the size of a file, or an error unless the node can open it for reading.
+	MeasureFile(key Key) (sizeBytes int64, err error)
 	// GetData returns the content of a file. A read of a missing file returns a *DamageError.
 	GetData(key Key) io.ReaderAt
 	// SaveFile durably stores the file of descriptor, and replaces a damaged copy. If source has other content or

@@ -43,6 +43,9 @@ type memberState struct {
 	node           quorum.NodeID
 	report         report
 	reportSequence uint64
+	// missedIndex is that of the latest offer while the member was down or behind in the log. Until it has had all
+	// files from then on, its report is outdated, or excuses the files that it missed as new ones.
+	missedIndex uint64
 	// owesEcho is true from a report until the next offer to the member.
 	owesEcho bool
 	// sentSequence is that of the last offer to the member, which is repeated at resendAt.
@@ -81,6 +84,7 @@ func (s *Shard) advanceCoordinator() {
 	c.advanceTasks()
 	c.advanceReleases()
 	c.publishOffer()
+	c.noteAbsentMembers()
 	c.sendOffers()
 }
 

@@ -88,11 +88,13 @@ func (s *Shard) startFetches() {
 		return
 	}
 	s.fetchQueue(newQueue)
-	if s.isIntended(s.getSelf()) || s.offer.needsAllFiles {
+	if s.needsOldFiles() {
 		s.fetchQueue(oldQueue)
 	}
 	s.fetchQueue(unavailableQueue)
 }
+
+func (s *Shard) needsOldFiles() bool { return s.isIntended(s.getSelf()) || s.offer.needsAllFiles }
 
 func (s *Shard) fetchQueue(queue queueID) {
 	for missing := range s.inventory.iterate(queue) {
@@ -260,7 +262,7 @@ func (s *Shard) noteFetchResult(missing *file, source quorum.NodeID, err error) 
 func (s *Shard) finishCopy(copied *file, err error) {
 	copied.isBusy = false
 	if err == nil {
-		s.inventory.setPresence(copied, intact)
+		s.inventory.setStored(copied, copied.descriptor.GetFileBytes())
 	} else {
 		s.inventory.requeue(copied)
 	}

@@ -5,6 +5,9 @@ package filesync
 //   - Every intended member fetches every file. A substitute does too unless the member that it replaces keeps its own.
 //   - A responsive member leaves only if a write quorum of the new table has the files.
 //   - A former member deletes its files only once the members have them.
+//
+// A node has the archive if every listed file is intact on it. Shard.getCoverage decides that on the node, and
+// coordinator.hasAllFiles adds that its catalog is current. Every other judgement derives from these two.
 
 import (
 	"slices"
@@ -73,7 +76,7 @@ func (c *coordinator) areCopiesRestored(hasAllFiles func(*memberState) bool) boo
 	for index := range c.members {
 		member := &c.members[index]
 		health := c.shard.getHealth(member.node)
-		needsAllFiles := c.shard.isIntended(member.node) || c.shortageAt != 0
+		needsAllFiles := c.needsAllFiles(member.node)
 		if needsAllFiles && !health.Down && !health.Limited && !hasAllFiles(member) {
 			return false
 		}
@@ -98,17 +101,65 @@ func (c *coordinator) isShortOfCopies() bool {
 	if !slices.ContainsFunc(c.members, func(member memberState) bool { return !s.isIntended(member.node) }) {
 		return false
 	}
+	// A member that is heard again after its absence lacks the files of that time.
+	if c.offer.needsAllFiles {
+		return true
+	}
 	for _, node := range s.replica.ListIntendedMembers() {
-		keepsFiles := slices.ContainsFunc(c.formerMembers, func(former formerMember) bool { return former.node == node })
-		if !keepsFiles && c.findMember(node) == nil {
+		if !c.isFormerMember(node) && c.findMember(node) == nil {
 			return true
 		}
 	}
 	return !c.isWriteQuorum(c.hasAvailableFiles)
 }
 
+func (c *coordinator) isFormerMember(node quorum.NodeID) bool {
+	return slices.ContainsFunc(c.formerMembers, func(former formerMember) bool { return former.node == node })
+}
+
+func (c *coordinator) noteAbsentMembers() {
+	s := c.shard
+	for index := range c.members {
+		member := &c.members[index]
+		if member.node != s.getSelf() && !s.replica.IsReady(member.node) {
+			member.missedIndex = c.offer.index
+		}
+	}
+}
+
 func (c *coordinator) hasAllFiles(member *memberState) bool {
-	return member.report.coverage == coversAll && member.report.completeIndex >= c.membersIndex
+	return member.report.coverage == coversAll && member.report.completeIndex >= max(c.membersIndex, member.missedIndex)
+}
+
+// needsAllFiles is false for a substitute that may leave the old files to the member that it replaces.
+func (c *coordinator) needsAllFiles(node quorum.NodeID) bool {
+	return c.shard.isIntended(node) || c.shortageAt != 0
+}
+
+// listIncompleteMembers returns the members that lack the archive, and pairs each substitute with a former member that has it.
+func (c *coordinator) listIncompleteMembers() (incomplete []IncompleteMember) {
+	var keepers []quorum.NodeID
+	for _, former := range c.formerMembers {
+		if c.shard.isIntended(former.node) {
+			keepers = append(keepers, former.node)
+		}
+	}
+	for _, node := range c.shard.replica.ListMembers() {
+		member := c.findMember(node)
+		if member != nil && c.hasAllFiles(member) {
+			continue
+		}
+		described := IncompleteMember{Node: node}
+		if c.needsAllFiles(node) {
+			// A limited member may not be sent the log, without which it cannot show that it has the files.
+			described.IsFetching = !c.shard.getHealth(node).Limited && (member == nil || member.report.coverage != coversAvailable)
+		} else if len(keepers) > 0 {
+			described.Keeper = keepers[0]
+			keepers = keepers[1:]
+		}
+		incomplete = append(incomplete, described)
+	}
+	return incomplete
 }
 
 func (c *coordinator) hasAvailableFiles(member *memberState) bool {

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// maxDeletedFiles bounds one job.
+	// maxDeletedFiles bounds one job, and maxExaminedFiles the search for them in one Advance.
 	maxDeletedFiles  = 64
+	maxExaminedFiles = 256
 	deleteRetryDelay = 5 * time.Second
 	// releaseInterval paces the requests of a node that has files and no replica.
 	releaseInterval = time.Second
@@ -78,7 +79,11 @@ func (s *Shard) deleteFiles() {
 	s.updateFlushedCommit()
 	settledIndex := min(s.state.AppliedIndex, s.flushedCommit.index)
 	var obsolete []*file
-	for unlisted := range s.inventory.iterate(unlistedQueue) {
+	queue := &s.inventory.queues[unlistedQueue]
+	for range min(queue.Len(), maxExaminedFiles) {
+		// The queue rotates, so that the files that must wait hide no others.
+		unlisted := queue.Front().Value.(*file)
+		queue.MoveToBack(unlisted.element)
 		if unlisted.deletableIndex == 0 && hasCurrentOffer {
 			unlisted.deletableIndex = s.offer.index
 		}
@@ -104,7 +109,7 @@ func (s *Shard) startDeletion(obsolete []*file) {
 	for index, deleted := range obsolete {
 		keys[index] = s.getKey(deleted.name)
 		deleted.isBusy = true
-		s.inventory.setPresence(deleted, absent)
+		s.inventory.setAbsent(deleted)
 	}
 	errs := make([]error, len(keys))
 	run := func(disk archive.Disk) {
@@ -127,6 +132,7 @@ func (s *Shard) startDeletion(obsolete []*file) {
 
 // requestRelease runs on a node that has files and no replica. It may have the last copies, so it keeps them, and
 // serves them, until the leader releases it. A node that the map still assigns to the shard keeps them for its return.
+// Its requests spare its substitute the old files, so it sends none unless it has the archive.
 func (s *Shard) requestRelease() {
 	if s.replica.HasData() {
 		s.releaseID = 0
@@ -135,6 +141,9 @@ func (s *Shard) requestRelease() {
 		return
 	}
 	if s.isReleased || s.inventory.count(unlistedQueue) == 0 || s.getNow() < s.requestAt {
+		return
+	}
+	if s.isIntended(s.getSelf()) && !s.keepsArchive {
 		return
 	}
 	s.requestAt = s.getNow() + releaseInterval

@@ -15,7 +15,7 @@ const (
 	absent presence = iota
 	// damaged copies stay until a fetch replaces them, since most of their pages can still be read.
 	damaged
-	// intact copies are flushed, and no read of them has failed.
+	// intact copies are flushed and could be opened, have the size in their descriptor, and no read of them has failed.
 	intact
 )
 
@@ -43,7 +43,9 @@ type file struct {
 	// descriptor is nil for a file on the disk that nothing has named since the process started.
 	descriptor *archive.Descriptor
 	presence   presence
-	isListed   bool
+	// sizeBytes is that of the local copy when it was saved or found, or 0 if there is none.
+	sizeBytes int64
+	isListed  bool
 	// taskCount counts the tasks of the latest offer that name the file.
 	taskCount int
 	// isBusy is true during a fetch, save, verification or deletion. Those of one file never overlap.
@@ -73,6 +75,8 @@ type inventory struct {
 	listedBytes, missingBytes int64
 	// kindBytes divides listedBytes by kind.
 	kindBytes [archive.KindCount]int64
+	// storedBytes is the size of all local copies, whether they are listed or not.
+	storedBytes int64
 }
 
 func (v *inventory) findOrAdd(name archive.Name) *file {
@@ -117,11 +121,24 @@ func (v *inventory) unlistFile(descriptor *archive.Descriptor, deletableIndex ui
 	v.requeue(removed)
 }
 
-func (v *inventory) setPresence(changed *file, value presence) {
-	changed.presence = value
-	if value == intact {
-		changed.resetRounds()
-	}
+// setStored records a flushed copy of sizeBytes.
+func (v *inventory) setStored(changed *file, sizeBytes int64) {
+	v.storedBytes += sizeBytes - changed.sizeBytes
+	changed.sizeBytes = sizeBytes
+	changed.presence = intact
+	changed.resetRounds()
+	v.requeue(changed)
+}
+
+func (v *inventory) setDamaged(changed *file) {
+	changed.presence = damaged
+	v.requeue(changed)
+}
+
+func (v *inventory) setAbsent(changed *file) {
+	v.storedBytes -= changed.sizeBytes
+	changed.sizeBytes = 0
+	changed.presence = absent
 	v.requeue(changed)
 }
 
@@ -141,6 +158,10 @@ func (f *file) resetRounds() {
 
 // requeue follows each change of a file. It forgets a file that nothing refers to.
 func (v *inventory) requeue(changed *file) {
+	// The listing and the descriptor arrive in either order.
+	if changed.presence == intact && changed.descriptor != nil && changed.sizeBytes != changed.descriptor.GetFileBytes() {
+		changed.presence = damaged
+	}
 	next := changed.chooseQueue()
 	if next != changed.queue {
 		if changed.queue != noQueue {
@@ -219,7 +240,8 @@ func (s *Shard) NoteDamage(name archive.Name) {
 		return
 	}
 	found := s.inventory.files[name]
-	s.inventory.setPresence(found, damaged)
+	s.inventory.setDamaged(found)
+	s.keepsArchive = false
 	if found.isListed {
 		s.completeIndex = 0
 	}

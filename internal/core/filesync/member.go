@@ -26,6 +26,9 @@ type member struct {
 	reportSequence, echoedSequence uint64
 	reportAt                       time.Duration
 
+	// keepsArchive means that the node had the archive when it last had the replica, and has found no damage since.
+	// A process that starts without the replica has no catalog with which to compare its files.
+	keepsArchive bool
 	// releaseID is nonzero from the first ReleaseRequest until the node has the replica again.
 	releaseID uint64
 	requestAt time.Duration
@@ -111,6 +114,9 @@ func (s *Shard) advanceMember() {
 	}
 	s.requestRelease()
 	s.sendReport()
+	if s.hasState() && s.replica.HasData() {
+		s.keepsArchive = s.completeIndex > 0 && s.getCoverage() == coversAll
+	}
 }
 
 func (s *Shard) sendReport() {
@@ -169,16 +175,24 @@ func (s *Shard) buildReport() (built report) {
 
 func (s *Shard) getCoverage() coverage {
 	// A replica that has never caught up with a leader may have a catalog from long ago.
-	if s.inventory.count(oldQueue) > 0 || s.completeIndex == 0 && s.replica.IsRecovering() || s.node.env.DiskFailed {
+	if s.completeIndex == 0 && s.replica.IsRecovering() || s.node.env.DiskFailed || s.hasOverdueFile() {
 		return coversSome
-	}
-	for missing := range s.inventory.iterate(newQueue) {
-		if missing.presence == damaged || s.getNow()-missing.addedAt > newFileDelay {
-			return coversSome
-		}
 	}
 	if s.inventory.count(unavailableQueue) > 0 {
 		return coversAvailable
 	}
 	return coversAll
+}
+
+// hasOverdueFile reports a missing file that another node may provide, and that was not added a moment ago.
+func (s *Shard) hasOverdueFile() bool {
+	if s.inventory.count(oldQueue) > 0 {
+		return true
+	}
+	for missing := range s.inventory.iterate(newQueue) {
+		if missing.presence == damaged || s.getNow()-missing.addedAt > newFileDelay {
+			return true
+		}
+	}
+	return false
 }

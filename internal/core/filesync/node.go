@@ -80,28 +80,6 @@ func (n *Node) Tick() {
 	}
 }
 
-// listFiles deletes nothing: an entry that a replica has yet to apply may name any file.
-func (n *Node) listFiles() {
-	n.isListingStarted = true
-	var keys []archive.Key
-	n.host.StartArchiveJob(&Job{
-		Kind: JobRead,
-		Run:  func(disk archive.Disk) { keys = disk.ListKeys() },
-		Finish: func() {
-			n.isListed = true
-			for _, key := range keys {
-				owner := n.host.WakeShard(key.Shard)
-				if owner != nil {
-					owner.inventory.setPresence(owner.inventory.findOrAdd(key.Name), intact)
-				}
-			}
-			for _, attached := range n.shards {
-				n.host.WakeShard(attached.replica.GetShard())
-			}
-		},
-	})
-}
-
 // requestFreezes asks the leaders to freeze the largest tails, until the rest fit the budget. Any margin would
 // freeze many at once, and their files would delay the log's flushes on every member.
 // A tail that cannot be frozen counts as gone, so it does not turn the other shards' tails into tiny files.

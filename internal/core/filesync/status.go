@@ -2,9 +2,11 @@ package filesync
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
 // maxReportedFiles bounds Status.UnavailableFiles.
@@ -23,6 +25,23 @@ type Status struct {
 	UnavailableFiles []*archive.Descriptor
 	// LacksCopies is true on a leader unless a write quorum has all files, and so has each working member that should.
 	LacksCopies bool
+	// IncompleteMembers are, on a leader, the members that are not known to have the archive.
+	IncompleteMembers []IncompleteMember
+	// IsListing means that the node has yet to find its files, so that MissingCount may be too high.
+	IsListing bool
+	// IsFetching means that the replica lacks files that it should have, and that another node may provide.
+	IsFetching bool
+	// TailCount counts the tails of both kinds that have become files. It orders the catalogs of a shard.
+	TailCount uint64
+}
+
+// IncompleteMember is a member that lacks a listed file.
+type IncompleteMember struct {
+	Node quorum.NodeID
+	// Keeper is 0, or the former member that has the old files in place of this substitute.
+	Keeper quorum.NodeID
+	// IsFetching is that of the member's Status.
+	IsFetching bool
 }
 
 // GetStatus describes the state of the last Observe.
@@ -31,6 +50,9 @@ func (s *Shard) GetStatus() Status {
 		FileCount: s.inventory.listedCount, MissingCount: s.inventory.countMissing(),
 		FileBytes: s.inventory.listedBytes, MissingBytes: s.inventory.missingBytes,
 		HistoryBytes: s.GetHistoryBytes(),
+		IsListing:    s.node.isListing(),
+		IsFetching:   s.hasOverdueFile() && s.needsOldFiles(),
+		TailCount:    s.state.Catalog.GetLastTail() + s.state.History.Catalog.GetLastTail(),
 	}
 	for kind := range archive.KindCount {
 		current := s.state.getTails(kind)
@@ -44,6 +66,8 @@ func (s *Shard) GetStatus() Status {
 	}
 	if s.replica.IsLeader() && status.FileCount > 0 {
 		status.LacksCopies = s.coordinator == nil || !s.coordinator.areCopiesRestored(s.coordinator.hasAllFiles)
+		// A leader without a coordinator has heard from no member.
+		status.IncompleteMembers = cmp.Or(s.coordinator, &coordinator{shard: s}).listIncompleteMembers()
 	}
 	return status
 }

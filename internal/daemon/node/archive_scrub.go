@@ -11,8 +11,12 @@ import (
 	"bunting.example/wqkv/internal/core/engine"
 )
 
-// archiveListInterval bounds how long a removed archive file counts as a copy. A pass of the scrub can take days.
-const archiveListInterval = 5 * time.Second
+const (
+	// archiveListInterval bounds how long a removed archive file counts as a copy. A pass of the scrub can take days.
+	archiveListInterval = 5 * time.Second
+	// maxDamageReportKeys bounds the files of one call on the event loop.
+	maxDamageReportKeys = 1024
+)
 
 // scrubArchive verifies all archive files, again and again, at the rate of scrubFiles.
 func (n *Node) scrubArchive() {
@@ -37,12 +41,9 @@ func (n *Node) scrubArchive() {
 
 func (n *Node) watchArchiveDirectory() {
 	for timeutil.Sleep(n.ctx, archiveListInterval) {
-		keys, err := n.archive.files.ListLostKeys()
-		if err != nil && n.archive.errors.allowEntry() {
-			n.logger.Warn("cannot list the archive files", "error", err)
-		}
+		keys := n.archive.files.ListChangedKeys()
 		if len(keys) > 0 {
-			n.reportArchiveDamage(keys, errors.New("another program has removed it"))
+			n.reportArchiveDamage(keys, errors.New("another program has removed it, resized it or made it unreadable"))
 		}
 	}
 }
@@ -52,11 +53,20 @@ func (n *Node) reportArchiveDamage(keys []archive.Key, cause error) {
 		n.logger.Error("archive files are damaged or missing, and are being fetched from peers; check the disk",
 			"count", len(keys), "shard", keys[0].Shard, "file", keys[0].Name.String(), "error", cause)
 	}
-	n.inbox.pushCall(func(e *engine.Engine) {
-		for _, key := range keys {
-			e.NoteDamagedArchiveFile(key)
+	for chunk := range slices.Chunk(keys, maxDamageReportKeys) {
+		isApplied := make(chan struct{})
+		n.inbox.pushCall(func(e *engine.Engine) {
+			for _, key := range chunk {
+				e.NoteDamagedArchiveFile(key)
+			}
+			close(isApplied)
+		})
+		select {
+		case <-isApplied:
+		case <-n.ctx.Done():
+			return
 		}
-	})
+	}
 }
 
 // noteArchiveRepair also covers the damage that a check or a merge has found, since the engine has no log.

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -37,7 +38,9 @@ func (s *server) checkAllCanClear(ctx context.Context, clusterMap *placement.Map
 	var err error
 	awaitWitnesses(ctx, func() bool {
 		statuses, err = s.fetchClearableStatuses(ctx, clusterMap, acceptsDamage)
-		return err == nil && !acceptsDamage && slices.ContainsFunc(statuses, (*wqkvv1.NodeStatus).GetAwaitsWitnesses)
+		return err == nil && !acceptsDamage && slices.ContainsFunc(statuses, func(status *wqkvv1.NodeStatus) bool {
+			return status.AwaitsWitnesses || slices.ContainsFunc(status.Shards, (*wqkvv1.ShardStatus).GetListingArchive)
+		})
 	})
 	if err != nil {
 		return err
@@ -47,7 +50,65 @@ func (s *server) checkAllCanClear(ctx context.Context, clusterMap *placement.Map
 	} else if acceptsDamage {
 		return checkNoStaleCandidate(clusterMap, statuses)
 	}
+	if err := checkArchivesExist(statuses, func(uint32) bool { return true }); err != nil {
+		return err
+	}
 	return checkWitnessesAnswered(statuses)
+}
+
+// checkOwnArchives precedes the clearing of this node alone. It asks the other nodes only if a marked replica lacks files.
+func (s *server) checkOwnArchives(ctx context.Context) error {
+	status, err := s.node.GetStatus(ctx)
+	if err != nil {
+		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	isIncomplete := map[uint32]bool{}
+	for _, replica := range status.Shards {
+		if replica.LostState && replica.Archive.MissingCount > 0 {
+			isIncomplete[uint32(replica.Shard)] = true
+		}
+	}
+	if len(isIncomplete) == 0 {
+		return nil
+	}
+	clusterMap, err := s.getMap()
+	if err != nil {
+		return err
+	}
+	var statuses []*wqkvv1.NodeStatus
+	for _, report := range s.gatherReports(ctx, clusterMap, listCurrentNodes(clusterMap), statusQuery{}) {
+		statuses = append(statuses, report.Status)
+	}
+	return checkArchivesExist(statuses, func(shard uint32) bool { return isIncomplete[shard] })
+}
+
+// checkArchivesExist requires that some node has the archive of each shard that isChecked, by a catalog that is not outdated.
+// That node provides the files to the others. An element of statuses may be nil.
+func checkArchivesExist(statuses []*wqkvv1.NodeStatus, isChecked func(shard uint32) bool) error {
+	replicas := map[uint32][]*wqkvv1.ShardStatus{}
+	for _, status := range statuses {
+		for _, replica := range status.GetShards() {
+			if !isChecked(replica.Shard) {
+				continue
+			}
+			if replica.ListingArchive {
+				return newError(connect.CodeUnavailable, "node %s is still listing its archive files; repeat the command", status.Info.Name)
+			}
+			replicas[replica.Shard] = append(replicas[replica.Shard], replica)
+		}
+	}
+	for _, shard := range slices.Sorted(maps.Keys(replicas)) {
+		newest := slices.MaxFunc(replicas[shard], func(a, b *wqkvv1.ShardStatus) int { return cmp.Compare(a.AppliedIndex, b.AppliedIndex) })
+		hasArchive := func(replica *wqkvv1.ShardStatus) bool {
+			return replica.Archive.GetMissingCount() == 0 && replica.Archive.GetTailCount() >= newest.Archive.GetTailCount()
+		}
+		if !slices.ContainsFunc(replicas[shard], hasArchive) {
+			return newError(connect.CodeFailedPrecondition, "no node has all archive files of shard %d: on its newest replica, %d of %d are missing, truncated or unreadable; "+
+				"copy the directories again with their subdirectory archive, or pass --accept-damage to accept the loss",
+				shard, newest.Archive.GetMissingCount(), newest.Archive.GetFileCount())
+		}
+	}
+	return nil
 }
 
 // checkWitnessesAnswered fails while a peer can still show a copy to lack a flush.

@@ -155,6 +155,9 @@ func (s *server) ClearLostState(ctx context.Context, request *connect.Request[wq
 			status, err := s.node.GetStatus(ctx)
 			return err == nil && status.AwaitsWitnesses && slices.ContainsFunc(status.Shards, func(shard engine.ShardStatus) bool { return shard.LostState })
 		})
+		if err := s.checkOwnArchives(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if request.Msg.AcceptDamage {
 		if err := s.acceptLocalDamage(ctx, request.Header().Get(replicasCheckedHeader) != ""); err != nil {

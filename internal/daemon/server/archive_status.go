@@ -23,7 +23,15 @@ func convertArchiveStatus(status *filesync.Status) *wqkvv1.ArchiveStatus {
 	return &wqkvv1.ArchiveStatus{
 		FileCount: uint64(status.FileCount), FileBytes: uint64(status.FileBytes), TailBytes: uint64(status.TailBytes),
 		MissingCount: uint64(status.MissingCount), MissingBytes: uint64(status.MissingBytes), HistoryBytes: uint64(status.HistoryBytes),
+		TailCount: status.TailCount,
 	}
+}
+
+func (s *server) convertIncompleteMembers(members []filesync.IncompleteMember) (converted []*wqkvv1.IncompleteMember) {
+	for _, member := range members {
+		converted = append(converted, &wqkvv1.IncompleteMember{Node: s.getNodeName(member.Node), Keeper: s.getNodeName(member.Keeper), Fetching: member.IsFetching})
+	}
+	return converted
 }
 
 func convertLookupCounters(counters lookup.Counters) map[string]uint64 {

@@ -1,7 +1,7 @@
 package server
 
-// A node has caught up once it has recovered a replica of every shard whose vote table names it. Its own disk may
-// lack those tables, and the map has only the intended members, so it asks the other nodes for them.
+// A node has caught up once it has recovered a replica of every shard whose vote table names it, and has their archives.
+// Its own disk may lack those tables and list too few files, and the map has only the intended members, so it asks the other nodes.
 
 import (
 	"context"
@@ -31,6 +31,8 @@ var errRecovering = errors.New("replicas are recovering")
 type surveyedTable struct {
 	epoch               uint64
 	hasSelf, isOfLeader bool
+	// awaitsFiles means that the leader does not know this node to have the archive that it should have.
+	awaitsFiles bool
 }
 
 // tableSurvey is one query of other nodes. Its other fields are set when done closes.
@@ -78,6 +80,10 @@ func (s *server) checkCatchUp(ctx context.Context, clusterMap *placement.Map, st
 		state.getSurvey(recoverySurveyInterval, gatherReports, func(*tableSurvey) {})
 		return errRecovering
 	}
+	if err := checkLocalArchives(status, func(shard quorum.ShardID) bool { return !state.isExempt(shard) }); err != nil {
+		state.getSurvey(recoverySurveyInterval, gatherReports, func(*tableSurvey) {})
+		return err
+	}
 	// A wiped node can be a member of any shard of its cell, as a substitute or until a drain ends.
 	needsTable := func(shard quorum.ShardID) bool {
 		return isWipedOrAdded && clusterMap.FindNode(clusterMap.Shards[shard].Members[0]).Cell == own.Cell
@@ -85,6 +91,11 @@ func (s *server) checkCatchUp(ctx context.Context, clusterMap *placement.Map, st
 	checkSurvey := func(survey *tableSurvey) error {
 		if count := state.countMissingReplicas(len(clusterMap.Shards), status, survey, needsTable); count > 0 {
 			return fmt.Errorf("%d replicas have not arrived", count)
+		}
+		for shard, table := range survey.tables {
+			if table.awaitsFiles && !state.isExempt(shard) {
+				return fmt.Errorf("the leader of shard %d has not confirmed that this node has all archive files", shard)
+			}
 		}
 		state.isComplete.Store(true)
 		return nil
@@ -97,6 +108,31 @@ func (s *server) checkCatchUp(ctx context.Context, clusterMap *placement.Map, st
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// checkLocalArchives fails while a replica that isAwaited lacks files that it should have. A file that no reachable
+// node has does not count: all members lack it, so waiting would fail the checks of all of them.
+func checkLocalArchives(status engine.Status, isAwaited func(quorum.ShardID) bool) error {
+	fileCount := 0
+	for index := range status.Shards {
+		local := &status.Shards[index]
+		if local.Archive.IsListing {
+			return errors.New("the node is listing its archive files")
+		}
+		if local.Archive.IsFetching && isAwaited(local.Shard) {
+			fileCount += local.Archive.MissingCount
+		}
+	}
+	if fileCount > 0 {
+		return fmt.Errorf("%d archive files have not arrived", fileCount)
+	}
+	return nil
+}
+
+func (c *catchUpState) isExempt(shard quorum.ShardID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.exemptShards[shard]
 }
 
 func (c *catchUpState) isRecovering(status engine.Status) bool {
@@ -123,6 +159,7 @@ func (c *catchUpState) getSurvey(maxAge time.Duration, gatherReports func() []cl
 func (c *catchUpState) completeSurvey(survey *tableSurvey, reports []clusterstatus.Report) {
 	defer close(survey.done)
 	isSelf := func(member *wqkvv1.Member) bool { return member.Node == c.nodeName }
+	isFetchingSelf := func(member *wqkvv1.IncompleteMember) bool { return member.Node == c.nodeName && member.Fetching }
 	for _, report := range reports {
 		survey.hasSilentNode = survey.hasSilentNode || report.Status == nil
 		for _, replica := range report.Status.GetShards() {
@@ -134,6 +171,7 @@ func (c *catchUpState) completeSurvey(survey *tableSurvey, reports []clusterstat
 			}
 			table.hasSelf = table.hasSelf || slices.ContainsFunc(replica.Members, isSelf) || slices.ContainsFunc(replica.PreviousMembers, isSelf)
 			table.isOfLeader = table.isOfLeader || replica.Serving && replica.Leader == report.Node.Name
+			table.awaitsFiles = table.awaitsFiles || replica.Serving && slices.ContainsFunc(replica.IncompleteMembers, isFetchingSelf)
 			survey.tables[quorum.ShardID(replica.Shard)] = table
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"bunting.example/wqkv/internal/core/engine"
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
 // checkStartup returns nil once a rolling restart may move on to the next node. Readiness includes it.
@@ -31,4 +32,14 @@ func (s *server) checkStartup(ctx context.Context) error {
 		return errors.New("a restore has not finished")
 	}
 	return s.checkCatchUp(ctx, clusterMap, status)
+}
+
+// checkArchives also covers the replicas that have joined or lost files since checkStartup passed. Only /startupz includes it,
+// because their fetches take hours, and must not take the node out of a load balancer.
+func (s *server) checkArchives(ctx context.Context) error {
+	status, err := s.node.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	return checkLocalArchives(status, func(quorum.ShardID) bool { return true })
 }

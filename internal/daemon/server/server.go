@@ -180,6 +180,7 @@ func (s *server) serve(ctx context.Context) error {
 	defer listener.Close()
 	logger := s.config.Logger
 	s.health = port.NewHealth(s.checkStartup, dataapi.ServiceNames, []string{wqkvv1connect.AdminName}, logger)
+	s.health.CheckCopies = s.checkArchives
 	s.port = port.New(s.buildPortConfig())
 	defer s.port.Close()
 	watchCtx, stopWatching := context.WithCancel(ctx)

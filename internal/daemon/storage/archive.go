@@ -48,7 +48,11 @@ type Archive struct {
 
 	mutex sync.Mutex
 	// durable has a key only once its content and its directory entry are flushed, since a replica reports it then.
-	durable map[archive.Key]bool
+	// Its values are the sizes at the last save or measurement, or unknownSize.
+	durable map[archive.Key]int64
+
+	// uncheckedKeys are those that ListChangedKeys has yet to measure in its present pass.
+	uncheckedKeys []archive.Key
 }
 
 // OpenArchive opens the archive in options.Directory, which Open must have accepted and locked. It creates nothing,
@@ -56,10 +60,11 @@ type Archive struct {
 func OpenArchive(options Options) (*Archive, error) {
 	d := &directory{fs: cmp.Or[FS](options.FS, osFS{}), path: filepath.Join(options.Directory, archiveDirectoryName)}
 	d.blockBytes = d.fs.BlockBytes()
-	opened := &Archive{directory: d, durable: map[archive.Key]bool{}}
+	opened := &Archive{directory: d, durable: map[archive.Key]int64{}}
 	if err := opened.loadKeys(); err != nil {
 		return nil, fmt.Errorf("open archive directory %s: %w", d.path, err)
 	}
+	d.swapEntryCheck(false)
 	return opened, nil
 }
 
@@ -74,7 +79,7 @@ func (a *Archive) loadKeys() error {
 	}
 	for _, fileName := range fileNames {
 		if key, ok := ParseArchiveKey(fileName); ok {
-			a.durable[key] = true
+			a.durable[key] = unknownSize
 		}
 	}
 	return a.directory.removeFiles(temporaryPrefix, parseNames(fileNames, temporaryPrefix))
@@ -109,11 +114,17 @@ func (a *Archive) createDirectory() error {
 
 // ListKeys returns the durable files in ascending order. Their content may have been damaged since it was saved.
 func (a *Archive) ListKeys() []archive.Key {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return slices.SortedFunc(maps.Keys(a.durable), func(left, right archive.Key) int {
+	keys := a.copyKeys()
+	slices.SortFunc(keys, func(left, right archive.Key) int {
 		return cmp.Or(cmp.Compare(left.Shard, right.Shard), bytes.Compare(left.Name[:], right.Name[:]))
 	})
+	return keys
+}
+
+func (a *Archive) copyKeys() []archive.Key {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return slices.AppendSeq(make([]archive.Key, 0, len(a.durable)), maps.Keys(a.durable))
 }
 
 // SourceError is a failure of SaveFile that says nothing about the local disk.
@@ -140,7 +151,7 @@ func (a *Archive) SaveFile(shard quorum.ShardID, descriptor *archive.Descriptor,
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.durable[key] = true
+	a.durable[key] = descriptor.GetFileBytes()
 	return nil
 }
 

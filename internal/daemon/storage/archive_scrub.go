@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"bunting.example/wqkv/internal/core/archive"
 )
@@ -14,20 +13,8 @@ import (
 func (a *Archive) HasFile(key archive.Key) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.durable[key]
-}
-
-// ListLostKeys returns the files of ListKeys that another program has removed.
-func (a *Archive) ListLostKeys() ([]archive.Key, error) {
-	keys := a.ListKeys()
-	fileNames, err := a.listFileNames()
-	if err != nil {
-		return nil, err
-	}
-	return slices.DeleteFunc(keys, func(key archive.Key) bool {
-		_, isPresent := slices.BinarySearch(fileNames, FormatArchiveKey(key))
-		return isPresent || !a.HasFile(key)
-	}), nil
+	_, ok := a.durable[key]
+	return ok
 }
 
 // ScrubFile returns an *archive.DamageError unless a file's name is the SHA-256 of its content, or it was deleted meanwhile.

@@ -13,6 +13,7 @@ import (
 	"testing/iotest"
 
 	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/daemon/storage"
 	"bunting.example/wqkv/internal/daemon/storage/memfs"
 )
@@ -169,15 +170,15 @@ func TestArchiveScrubFindsDamagedAndRemovedFiles(t *testing.T) {
 	if err := os.RemoveAll(directory); err != nil {
 		t.Fatal(err)
 	}
-	if lost, err := files.ListLostKeys(); err != nil || !slices.Equal(lost, []archive.Key{sample.getKey()}) {
-		t.Errorf("the lost files are %v, error %v; expected the one of the removed directory", lost, err)
+	if lost := files.ListChangedKeys(); !slices.Equal(lost, []archive.Key{sample.getKey()}) {
+		t.Errorf("the lost files are %v; expected the one of the removed directory", lost)
 	}
 	_ = sample.saveIn(files) // This save finds that the directory is gone.
 	if err := errors.Join(sample.saveIn(files), scrubFile()); err != nil {
 		t.Fatal(err)
 	}
-	if lost, err := files.ListLostKeys(); err != nil || len(lost) > 0 {
-		t.Errorf("the lost files after the repair are %v, error %v", lost, err)
+	if lost := files.ListChangedKeys(); len(lost) > 0 {
+		t.Errorf("the lost files after the repair are %v", lost)
 	}
 }
 
@@ -202,4 +203,39 @@ func BenchmarkArchiveLookup(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(readCPUTime()-startNs)/float64(b.N), "cpu-ns/op")
+}
+
+func TestChangedFilesAreFoundInBoundedSteps(t *testing.T) {
+	const fileCount, maxStepCount = 5000, 2
+	options := storage.Options{Directory: t.TempDir()}
+	directory := filepath.Join(options.Directory, "archive")
+	if err := os.Mkdir(directory, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	resizeFiles := func(sizeBytes int) {
+		for shard := range quorum.ShardID(fileCount) {
+			if err := os.WriteFile(filepath.Join(directory, storage.FormatArchiveKey(archive.Key{Shard: shard})), make([]byte, sizeBytes), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	resizeFiles(1)
+	files := openArchive(t, options)
+	for _, key := range files.ListKeys() {
+		if sizeBytes, err := files.MeasureFile(key); sizeBytes != 1 || err != nil {
+			t.Fatalf("the size of %v is %d, error %v; expected 1", key, sizeBytes, err)
+		}
+	}
+	resizeFiles(0)
+	changedCount := 0
+	for range maxStepCount {
+		count := len(files.ListChangedKeys())
+		if count == fileCount {
+			t.Fatal("one step has measured every file, although no entry of the directory has changed")
+		}
+		changedCount += count
+	}
+	if changedCount != fileCount {
+		t.Fatalf("%d steps found %d truncated files, expected %d", maxStepCount, changedCount, fileCount)
+	}
 }

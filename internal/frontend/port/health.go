@@ -28,6 +28,9 @@ var errShuttingDown = errors.New("shutting down")
 //
 // A cell fault fails /readyz and sheds callers, but passes gRPC health. gRPC libraries have no fallback for the case that all servers fail their checks.
 type Health struct {
+	// CheckCopies may be set before AddRoutes. It is the one condition of /startupz that the later checks omit.
+	CheckCopies func(context.Context) error
+
 	checkStartup func(context.Context) error
 	logger       *slog.Logger
 	// readyServices follow /readyz, and liveServices /healthz.
@@ -137,6 +140,13 @@ func (h *Health) checkStarted(ctx context.Context) error {
 	return err
 }
 
+func (h *Health) checkRollingRestart(ctx context.Context) error {
+	if err := h.checkStarted(ctx); err != nil || h.CheckCopies == nil {
+		return err
+	}
+	return h.CheckCopies(ctx)
+}
+
 // CheckReadiness returns the reason for which /readyz fails, or nil.
 func (h *Health) CheckReadiness(ctx context.Context) error { return h.checkReady(ctx, true) }
 
@@ -157,7 +167,7 @@ func (h *Health) checkReady(ctx context.Context, includesCellFault bool) error {
 // AddRoutes adds the health checks, which need no credential. They take any method: HAProxy's default is OPTIONS.
 func (h *Health) AddRoutes(mux *http.ServeMux) {
 	for path, check := range map[string]func(context.Context) error{
-		"/healthz": func(context.Context) error { return nil }, "/startupz": h.checkStarted, "/readyz": h.CheckReadiness,
+		"/healthz": func(context.Context) error { return nil }, "/startupz": h.checkRollingRestart, "/readyz": h.CheckReadiness,
 	} {
 		mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
 			if err := check(request.Context()); err != nil {

@@ -35,6 +35,13 @@ func SumArchives(a, b *wqkvv1.ArchiveStatus) *wqkvv1.ArchiveStatus {
 	}
 }
 
+// hasArchive reports whether the member called name has the shard's archive, or is a substitute whose keeper is not in stopped.
+func hasArchive(shard *wqkvv1.ShardStatus, name string, stopped []string) bool {
+	return !slices.ContainsFunc(shard.IncompleteMembers, func(member *wqkvv1.IncompleteMember) bool {
+		return member.Node == name && (member.Keeper == "" || slices.Contains(stopped, member.Keeper))
+	})
+}
+
 func addShardArchive(summary *wqkvv1.ClusterStatus, shard *wqkvv1.ShardStatus) {
 	if !LeadsQuorum(shard) {
 		return

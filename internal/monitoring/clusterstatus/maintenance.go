@@ -66,15 +66,15 @@ func AwaitsOnlyReplicas(status *wqkvv1.ClusterStatus, stopped []string) bool {
 		for _, member := range shard.Members {
 			shard.Ready = append(shard.Ready, member.Node)
 		}
+		shard.IncompleteMembers = nil
 	}
 	return CheckMaintenance(assumed, stopped) == nil
 }
 
 // listExposedShards lists the serving shards that the loss would leave without a write quorum in
-// either table of a change, or with more faulty replicas than the minority that a write survives.
+// either table of a change, or with more faulty replicas than the minority that a write survives. A member without the archive is faulty.
 func listExposedShards(status *wqkvv1.ClusterStatus, stopped []string) (exposed []uint32) {
 	nodes := indexNodes(status.Nodes)
-	remains := func(name string) bool { return nodes.isWorking(name) && !slices.Contains(stopped, name) }
 	furtherLossCount := 0
 	if len(stopped) == 0 {
 		furtherLossCount = 1
@@ -82,6 +82,9 @@ func listExposedShards(status *wqkvv1.ClusterStatus, stopped []string) (exposed 
 	replicaCount := int(status.Settings.GetReplicaCount())
 	minWorkingCount := replicaCount - (replicaCount-1)/2 + furtherLossCount
 	for _, shard := range status.Shards {
+		remains := func(name string) bool {
+			return nodes.isWorking(name) && !slices.Contains(stopped, name) && hasArchive(shard, name, stopped)
+		}
 		current := selectWorkingMembers(shard, shard.Members, shard.WriteThreshold, remains)
 		// A leader reports the readiness of the new table's members only, so a member that is leaving does not count.
 		previous := selectWorkingMembers(shard, shard.PreviousMembers, shard.PreviousWriteThreshold, remains)

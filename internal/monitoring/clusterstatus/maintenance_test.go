@@ -10,6 +10,9 @@ import (
 
 func TestCheckMaintenance(t *testing.T) {
 	type reportList = []*wqkvv1.NodeStatus
+	addSubstitute := func(_ reportList, shard *wqkvv1.ShardStatus) {
+		shard.IncompleteMembers = []*wqkvv1.IncompleteMember{{Node: "n5", Keeper: "n6"}}
+	}
 	for name, test := range map[string]struct {
 		modify        func(reports reportList, shard *wqkvv1.ShardStatus)
 		stopped       []string
@@ -29,6 +32,14 @@ func TestCheckMaintenance(t *testing.T) {
 		"a member lacks archive files": {
 			modify:        func(_ reportList, shard *wqkvv1.ShardStatus) { shard.LacksArchiveCopies = true },
 			expectedError: "too few copies of an archive file: 1 [1]",
+		},
+		"a substitute has a keeper":              {modify: addSubstitute, stopped: []string{"n1", "n2"}},
+		"a substitute's keeper is to be stopped": {modify: addSubstitute, stopped: []string{"n1", "n2", "n6"}, expectedError: "loss of n1, n2, n6: 1 [1]"},
+		"a member without files is no copy": {
+			modify: func(_ reportList, shard *wqkvv1.ShardStatus) {
+				shard.IncompleteMembers = []*wqkvv1.IncompleteMember{{Node: "n5"}}
+			},
+			stopped: []string{"n1", "n2"}, expectedError: "loss of n1, n2: 1 [1]",
 		},
 		"a failed disk and a silent node": {
 			modify:        func(reports reportList, _ *wqkvv1.ShardStatus) { reports[2].DiskError, reports[3] = "EIO", nil },

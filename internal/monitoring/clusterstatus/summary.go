@@ -111,9 +111,11 @@ func selectWorkingMembers(status *wqkvv1.ShardStatus, members []*wqkvv1.Member, 
 	return table
 }
 
-// IsBelowMargin applies the failure margin of the vote policy to the voters that are caught up and on working nodes.
+// IsBelowMargin applies the failure margin of the vote policy to the voters that are caught up, have the archive, and are on working nodes.
 func IsBelowMargin(status *wqkvv1.ShardStatus, settings placement.Settings, isWorking func(name string) bool) bool {
-	working := selectWorkingMembers(status, status.Members, status.WriteThreshold, isWorking)
+	// A keeper is slow by definition, and the leader names only one that answers.
+	isCounted := func(name string) bool { return isWorking(name) && hasArchive(status, name, nil) }
+	working := selectWorkingMembers(status, status.Members, status.WriteThreshold, isCounted)
 	degradedCount := len(status.Members) - len(working.Members)
 	return len(working.Members) == 0 || planner.ComputeFailureMargin(working) < planner.ComputeRequiredMargin(settings, degradedCount)
 }

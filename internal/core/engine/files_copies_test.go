@@ -1,0 +1,94 @@
+package engine_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/filesync"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+func (c *cluster) truncateFile(id quorum.NodeID, file *archive.Descriptor) {
+	for _, path := range c.nodes[id].disk.ListPaths() {
+		if strings.HasSuffix(path, file.Name.String()) {
+			c.nodes[id].disk.EditFile(path, func([]byte) []byte { return nil })
+		}
+	}
+}
+
+func (c *cluster) expectIncompleteMembers(expected ...filesync.IncompleteMember) {
+	c.T.Helper()
+	actual := c.getStatus(1).Archive.IncompleteMembers
+	if !slices.Equal(actual, expected) {
+		c.T.Fatalf("the incomplete members are %+v, expected %+v", actual, expected)
+	}
+}
+
+// replaceSlowMember makes node 3 slow, and returns its substitute.
+func (c *cluster) replaceSlowMember() quorum.NodeID {
+	c.T.Helper()
+	c.nodes[3].flushDelay = 500 * time.Millisecond
+	for end := c.Now + 15*time.Second; c.Now < end; c.Advance(50 * time.Millisecond) {
+		c.Put(1, "load")
+	}
+	members := c.listMembers()
+	if len(members) != 3 || slices.Contains(members, 3) {
+		c.T.Fatalf("the members are %v, expected a substitute for node 3", members)
+	}
+	return members[2]
+}
+
+func TestTruncatedFileIsNoCopy(t *testing.T) {
+	c := startClusterWithFiles(t, 2)
+	c.crash(5)
+	c.truncateFile(5, c.listFiles(1)[0])
+	c.start(5)
+	c.stallFileCopies(5)
+	c.waitForRecovery(5)
+	c.Advance(settleDelay)
+	status := c.getStatus(5).Archive
+	if status.MissingCount != 1 || !status.IsFetching || !c.getStatus(1).Archive.LacksCopies {
+		t.Fatalf("node 5 has the status %+v, expected one missing file, and that the leader reports the lack", status)
+	}
+	c.expectIncompleteMembers(filesync.IncompleteMember{Node: 5, IsFetching: true})
+	c.resumeFileCopies(5)
+	c.waitForExactFiles(1, 5)
+	c.Advance(settleDelay)
+	c.expectIncompleteMembers()
+}
+
+func TestReturningMemberNeverCountsWithoutTheFilesThatItMissed(t *testing.T) {
+	c := startClusterWithFiles(t, 1)
+	c.stallFileCopies(5)
+	c.Partition(5)
+	c.Advance(3 * time.Second)
+	c.addFiles(1, 2)
+	c.Advance(settleDelay)
+	c.Heal()
+	for end := c.Now + 3*time.Second; c.Now < end; c.Advance(stepInterval) {
+		c.expectIncompleteMembers(filesync.IncompleteMember{Node: 5, IsFetching: true})
+	}
+	c.resumeFileCopies(5)
+	c.WaitUntil("every member has the archive", func() bool { return len(c.getStatus(1).Archive.IncompleteMembers) == 0 })
+}
+
+func TestFormerMemberKeepsTheArchiveOnlyWithEveryFile(t *testing.T) {
+	t.Run("it lacked a file as a member", func(t *testing.T) {
+		c := startMovableCluster(t)
+		c.stallFileCopies(3)
+		c.truncateFile(3, c.listFiles(1)[0])
+		c.reportFileDamage(c.listFiles(1)[0], 3)
+		c.waitForExactFiles(1, c.replaceSlowMember())
+	})
+	t.Run("it loses a file afterwards", func(t *testing.T) {
+		c := startMovableCluster(t)
+		substitute := c.replaceSlowMember()
+		c.expectIncompleteMembers(filesync.IncompleteMember{Node: substitute, Keeper: 3})
+		c.truncateFile(3, c.listFiles(1)[0])
+		c.reportFileDamage(c.listFiles(1)[0], 3)
+		c.waitForExactFiles(1, substitute)
+	})
+}

@@ -1,0 +1,22 @@
+package mutation
+
+func init() {
+	for _, added := range []mutant{
+		{
+			name: "truncated_file_is_a_copy", file: "filesync/inventory.go", testName: "TestTruncatedFileIsNoCopy",
+			original: "changed.sizeBytes != changed.descriptor.GetFileBytes()", replacement: "false",
+		},
+		{
+			name: "returning_member_keeps_its_old_report", file: "filesync/copies.go", testName: "TestReturningMemberNeverCountsWithoutTheFilesThatItMissed",
+			original: "max(c.membersIndex, member.missedIndex)", replacement: "c.membersIndex",
+		},
+		{
+			name: "any_file_makes_a_keeper", file: "filesync/deletion.go", testName: "TestFormerMemberKeepsTheArchiveOnlyWithEveryFile",
+			original: "s.isIntended(s.getSelf()) && !s.keepsArchive", replacement: "false",
+		},
+	} {
+		added.file = "core/" + added.file
+		added.testPackage = "core/engine"
+		mutants = append(mutants, added)
+	}
+}
