@@ -26,9 +26,12 @@ func (s *server) ReadArchiveFile(
 	buffer := make([]byte, exportMessageBytes)
 	for offset := int64(0); ; offset += exportMessageBytes {
 		byteCount, readErr := data.ReadAt(buffer, offset)
-		if readErr != nil && !errors.Is(readErr, io.EOF) {
-			// A read error too says that the caller should take another node's copy.
+		if _, ok := errors.AsType[*archive.DamageError](readErr); ok {
 			return newError(connect.CodeNotFound, "shard %d: %v", shard, readErr)
+		}
+		if readErr != nil && !errors.Is(readErr, io.EOF) {
+			// A shortage of descriptors or memory must not make a salvage omit an intact file.
+			return newError(connect.CodeUnavailable, "shard %d: %v", shard, readErr)
 		}
 		if err := stream.Send(&wqkvv1.ArchiveFilePart{Content: buffer[:byteCount]}); err != nil || readErr != nil {
 			return err

@@ -1,6 +1,6 @@
 package backup
 
-// Any member of a shard serves its archive files. The snapshot pins them there, but a restart or a resource limit
+// Any node serves the archive files on its disk. The snapshot pins them on the members, but a restart or a resource limit
 // ends a node's pin, and --no-snapshot has none. So a file that no node has was probably merged: the backup then
 // starts again from a new catalog, and keeps the files that it has. Only a file that is still listed is lost.
 
@@ -100,6 +100,8 @@ type archiveDownload struct {
 	mutex sync.Mutex
 	// isStored has the files that are verified and flushed.
 	isStored map[archive.Name]bool
+	// providers has the nodes that have delivered a file of each shard.
+	providers map[quorum.ShardID][]quorum.NodeID
 	traffic  ArchiveTraffic
 	// storedBytes and totalBytes count the files of the present catalogs.
 	storedBytes, totalBytes int64
@@ -108,7 +110,7 @@ type archiveDownload struct {
 func newArchiveDownload(source *Source, output *outputDirectory, progress bulk.Progress) *archiveDownload {
 	return &archiveDownload{
 		Source: source, output: output, progress: progress,
-		wasMissing: map[archive.Name]bool{}, isStored: map[archive.Name]bool{},
+		wasMissing: map[archive.Name]bool{}, isStored: map[archive.Name]bool{}, providers: map[quorum.ShardID][]quorum.NodeID{},
 		traffic: ArchiveTraffic{BadBaseFileCount: source.Base.countAbsentFiles()},
 	}
 }
@@ -248,9 +250,8 @@ func (d *archiveDownload) reuseFile(file archiveFile) bool {
 
 // downloadFile returns a failure if no node delivers file, and an error if no retry can. rotation spreads files over the nodes.
 func (d *archiveDownload) downloadFile(ctx context.Context, file archiveFile, rotation int, idleTimeout time.Duration) (*fileFailure, error) {
-	nodes := d.listHolders(file.shard, rotation)
-	failure := &fileFailure{archiveFile: file, nodeCount: max(len(nodes), 1), err: errors.New("the cluster map has no member of the shard")}
-	for index, node := range nodes {
+	failure := &fileFailure{archiveFile: file}
+	for _, node := range d.listHolders(file, rotation) {
 		err := d.output.getStagedArchive().createFile(file.Descriptor, func(output io.Writer) error {
 			return d.streamFile(ctx, node, file, idleTimeout, output)
 		})
@@ -258,6 +259,9 @@ func (d *archiveDownload) downloadFile(ctx context.Context, file archiveFile, ro
 			d.mutex.Lock()
 			defer d.mutex.Unlock()
 			d.traffic.DownloadedBytes += file.GetFileBytes()
+			if !slices.Contains(d.providers[file.shard], node.ID) {
+				d.providers[file.shard] = append(d.providers[file.shard], node.ID)
+			}
 			return nil, nil
 		}
 		_, isDamaged := errors.AsType[*archive.DamageError](err)
@@ -265,42 +269,20 @@ func (d *archiveDownload) downloadFile(ctx context.Context, file archiveFile, ro
 		if ctx.Err() != nil || isPermanent(err) {
 			return nil, cmp.Or(context.Cause(ctx), d.output.wrapError(err))
 		}
-		if !isRefusal || failure.refusalCount == index {
+		if !isRefusal || !failure.hasSilentNode() {
 			failure.err = fmt.Errorf("node %s: %w", node.Name, err)
 		}
+		failure.nodeCount++
 		if isRefusal {
 			failure.refusalCount++
 		} else {
 			d.failedNodes.Store(node.ID, true)
 		}
 	}
+	if failure.nodeCount == 0 {
+		return nil, fmt.Errorf("download archive file %s: the cluster map has no node for shard %d", file.Name, file.shard)
+	}
 	return failure, nil
-}
-
-// listHolders returns the nodes that may have files of shard, with those that have failed before at the end.
-// A salvage asks only the nodes that have reported a replica, since it waits for no other.
-func (s *Source) listHolders(shard quorum.ShardID, rotation int) []*placement.Node {
-	var nodes []*placement.Node
-	if s.salvage != nil {
-		nodes = s.salvage.holders[shard]
-	} else {
-		clusterMap := s.getMap()
-		for _, member := range clusterMap.Shards[shard].Members {
-			if node := clusterMap.FindNode(member); node != nil {
-				nodes = append(nodes, node)
-			}
-		}
-	}
-	var healthy, failed []*placement.Node
-	for index := range nodes {
-		node := nodes[(index+rotation)%len(nodes)]
-		if _, ok := s.failedNodes.Load(node.ID); ok {
-			failed = append(failed, node)
-		} else {
-			healthy = append(healthy, node)
-		}
-	}
-	return append(healthy, failed...)
 }
 
 func (s *Source) streamFile(ctx context.Context, node *placement.Node, file archiveFile, idleTimeout time.Duration, output io.Writer) error {

@@ -29,7 +29,7 @@ type Salvage struct {
 	// shards[i] is data shard i+1.
 	shards []salvageChoice
 	// holders has, by shard, the nodes that have reported a replica.
-	holders map[quorum.ShardID][]*placement.Node
+	holders map[quorum.ShardID][]quorum.NodeID
 	// missingShards have no replica that answered.
 	missingShards []int
 	// bootIDs are those of the processes whose reports decided, by node name.
@@ -39,7 +39,7 @@ type Salvage struct {
 // PrepareSalvage makes Create copy each shard from the replica that has the most, which needs no quorum.
 // Every host:port of addresses is asked for its map: the router's may be that of a removed node, or of one that cannot save a newer one.
 func (s *Source) PrepareSalvage(ctx context.Context, dialer transport.Dialer, addresses []string) (*Salvage, error) {
-	salvage := &Salvage{bootIDs: map[string]uint64{}, holders: map[quorum.ShardID][]*placement.Node{}}
+	salvage := &Salvage{bootIDs: map[string]uint64{}, holders: map[quorum.ShardID][]quorum.NodeID{}}
 	var reports []*wqkvv1.NodeStatus
 	for newest := s.Router.GetMap(); newest != salvage.clusterMap; addresses = nil {
 		salvage.clusterMap = newest
@@ -64,7 +64,7 @@ func (s *Source) PrepareSalvage(ctx context.Context, dialer transport.Dialer, ad
 			salvage.SilentNames = append(salvage.SilentNames, node.Name)
 		}
 		for _, status := range report.GetShards() {
-			salvage.holders[quorum.ShardID(status.Shard)] = append(salvage.holders[quorum.ShardID(status.Shard)], node)
+			salvage.holders[quorum.ShardID(status.Shard)] = append(salvage.holders[quorum.ShardID(status.Shard)], node.ID)
 			if int(status.Shard) < len(replicas) && !status.Halted {
 				replicas[status.Shard] = append(replicas[status.Shard], reportedReplica{status, node})
 				hasOpenReplica = hasOpenReplica || status.Shard != 0 && !status.Restoring

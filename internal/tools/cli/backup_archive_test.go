@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -36,14 +37,20 @@ type archivingCluster struct {
 	fileBytes uint64
 }
 
-func startArchivingCluster(t *testing.T) *archivingCluster {
+func startArchivingCluster(t *testing.T) *archivingCluster { return startArchivingClusterOfSize(t, 5) }
+
+// startArchivingClusterOfSize sets nodes to the five members of the data shard.
+func startArchivingClusterOfSize(t *testing.T, nodeCount int) *archivingCluster {
 	c := &archivingCluster{Cluster: clustertest.Start(t, devcluster.Config{
-		BinaryPath: os.Args[0], NodeCount: 5, Settings: &wqkvv1.ClusterSettings{ShardCount: 1, HistoryRetention: durationpb.New(0)},
+		BinaryPath: os.Args[0], NodeCount: nodeCount, Settings: &wqkvv1.ClusterSettings{ShardCount: 1, ReplicaCount: 5, HistoryRetention: durationpb.New(0)},
 		ServerArguments: []string{"--archive-tail-size", "4KiB"},
 	})}
 	t.Setenv("WQKV_ENDPOINTS", strings.Join(c.ListEndpoints(), ","))
 	t.Setenv("WQKV_TIMEOUT", "1m")
-	c.nodes = c.Describe().Nodes
+	clusterMap := connectBulkCluster(t, c.Cluster).Router.GetMap()
+	c.nodes = slices.DeleteFunc(slices.Clone(c.Describe().Nodes), func(node devcluster.Node) bool {
+		return !slices.Contains(clusterMap.Shards[1].Members, clusterMap.FindNodeByName(node.ID).ID)
+	})
 	c.store = openBackupTestClient(t, c.Cluster)
 	c.addFiles(t, 3)
 	return c
@@ -264,6 +271,18 @@ func TestArchiveDownloadSurvivesFaults(t *testing.T) {
 			runCommand(t, exitSuccess, "restore", directory, "--dry-run")
 		})
 	}
+}
+
+func TestBackupFindsFilesThatNoIntendedMemberHas(t *testing.T) {
+	c := startArchivingClusterOfSize(t, 10)
+	runCommand(t, exitSuccess, "settings", "set", "max_concurrent_moves=0")
+	for _, node := range c.nodes {
+		runCommand(t, exitSuccess, "node", "drain", node.ID, "--no-wait")
+	}
+	directory := filepath.Join(t.TempDir(), "backup")
+	runCommand(t, exitSuccess, "backup", directory, "--max-pause", "0s")
+	runCommand(t, exitSuccess, "restore", directory, "--dry-run")
+	listBackupFiles(t, directory)
 }
 
 func TestFileWithoutGoodCopyIsNeverSilentlyOmitted(t *testing.T) {
