@@ -58,7 +58,7 @@ type Archive struct {
 // OpenArchive opens the archive in options.Directory, which Open must have accepted and locked. It creates nothing,
 // and deletes no file for being unknown: an entry that the replica has yet to apply may name it.
 func OpenArchive(options Options) (*Archive, error) {
-	d := &directory{fs: cmp.Or[FS](options.FS, osFS{}), path: filepath.Join(options.Directory, archiveDirectoryName)}
+	d := &directory{fs: cmp.Or[FS](options.FS, osFS{}), path: filepath.Join(options.Directory, archiveDirectoryName), forgetsFailures: true}
 	d.blockBytes = d.fs.BlockBytes()
 	opened := &Archive{directory: d, durable: map[archive.Key]int64{}}
 	if err := opened.loadKeys(); err != nil {

@@ -239,3 +239,23 @@ func TestChangedFilesAreFoundInBoundedSteps(t *testing.T) {
 		t.Fatalf("%d steps found %d truncated files, expected %d", maxStepCount, changedCount, fileCount)
 	}
 }
+
+func TestArchiveSavesAgainAfterAnyFailedOperation(t *testing.T) {
+	sample := buildArchiveSample(t, 200)
+	for operationCount, isSaved := 0, false; !isSaved; operationCount++ {
+		disk := memfs.New()
+		files := openArchive(t, makeOptions(disk))
+		disk.FailAfter(operationCount)
+		isSaved = sample.saveIn(files) == nil
+		if isSaved {
+			continue
+		}
+		if err := sample.saveIn(files); err != nil {
+			t.Fatalf("the save after a failure of operation %d returned %v", operationCount, err)
+		}
+		disk.Crash(uint64(operationCount))
+		if err := sample.verifyIn(openArchive(t, makeOptions(disk))); err != nil {
+			t.Fatalf("after a failure of operation %d, a second save and a power loss: %v", operationCount, err)
+		}
+	}
+}

@@ -46,12 +46,14 @@ type directory struct {
 	manifestInfo  FileInfo
 	requiredBlobs nameSet
 	entries       entryWatch
+	// forgetsFailures is for a directory whose every change is a new file and a new rename, which a retry repeats in full.
+	forgetsFailures bool
 }
 
 // recordFailure makes err permanent unless it is retryable. After a failed flush the kernel may have
 // discarded the dirty pages, so a second flush could succeed without them.
 func (d *directory) recordFailure(err error) error {
-	if err == nil || IsRetryable(err) {
+	if err == nil || IsRetryable(err) || d.forgetsFailures {
 		return err
 	}
 	failure := err // only this path allocates
