@@ -63,5 +63,5 @@ After a restart a node knows only the names on its disk. An unlisted one is an a
 
 - Merges are limited to one per builder, and not in bytes per second.
 - A merge stops while one of its inputs is unavailable. Tails still become files, so lookups probe more filters until the file is restored or dropped.
-- The planner does not compare a shard's files with a joiner's free disk. A joiner stops fetching old files while a 32nd of its archive's size is still free, and stays a member without them. Stopping only at the disk limit would let the rebuild of one node stop the writes on all others.
+- The planner at first did not compare a shard's files with a joiner's free disk: see [K374](k374-joiner-without-room.md). A joiner stops fetching old files while a 32nd of its archive's size is still free, and stays a member without them. Stopping only at the disk limit would let the rebuild of one node stop the writes on all others.
 - A former member's files are deleted only while the shard has a leader.

@@ -65,3 +65,12 @@ func (h *archiveHost) WakeShard(id quorum.ShardID) *filesync.Shard {
 	(*Engine)(h).activateShard(hosted)
 	return hosted.GetFiles()
 }
+
+// GetArchiveRoom implements planner.ArchiveRooms.
+func (h *archiveHost) GetArchiveRoom(node quorum.NodeID) (roomBytes uint64, isKnown bool) {
+	known := (*Engine)(h).findPeer(node)
+	if known == nil {
+		return 0, false
+	}
+	return known.archiveRoomBytes, known.hasArchiveRoom
+}

@@ -6,9 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/archive"
+	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/filesync"
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/testsupport/kvtest"
 )
 
 func (c *cluster) truncateFile(id quorum.NodeID, file *archive.Descriptor) {
@@ -91,4 +94,35 @@ func TestFormerMemberKeepsTheArchiveOnlyWithEveryFile(t *testing.T) {
 		c.reportFileDamage(c.listFiles(1)[0], 3)
 		c.waitForExactFiles(1, substitute)
 	})
+}
+
+func TestJoinerNeedsRoomForTheArchive(t *testing.T) {
+	if kvtest.GetTestVersion(t) < protocol.Version6 {
+		t.Skip("nodes report their room from protocol version 6")
+	}
+	c := startMovableCluster(t)
+	archiveBytes := c.getStatus(1).Archive.FileBytes
+	setFreeDisk := func(id quorum.NodeID, freeBytes int64) {
+		c.nodes[id].engine.SetFreeSpace(engine.FreeSpace{MemoryBytes: 1 << 30, DiskBytes: freeBytes})
+	}
+	setFreeDisk(4, archiveBytes/2)
+	setFreeDisk(5, archiveBytes/2)
+	c.Advance(3 * time.Second)
+	c.assignDataShard(1, 2, 4)
+	c.Advance(10 * time.Second)
+	if !slices.Equal(c.listMembers(), []quorum.NodeID{1, 2, 3}) {
+		t.Fatalf("the members are %v, expected no joiner without room for %d bytes", c.listMembers(), archiveBytes)
+	}
+	setFreeDisk(4, 2*archiveBytes)
+	c.waitForMembers(1, 2, 4)
+	c.waitForExactFiles(1, 4)
+}
+
+func TestReturningMemberNeedsNoRoomForTheFilesThatItKeeps(t *testing.T) {
+	c := startMovableCluster(t)
+	c.replaceSlowMember()
+	c.nodes[3].engine.SetFreeSpace(engine.FreeSpace{MemoryBytes: 1 << 30, DiskBytes: c.getStatus(1).Archive.FileBytes / 2})
+	c.nodes[3].flushDelay = 0
+	c.Advance(time.Minute)
+	c.waitForMembers(1, 2, 3)
 }

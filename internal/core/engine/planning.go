@@ -110,6 +110,8 @@ func (e *Engine) planShard(hosted *hostedShard) time.Duration {
 	view.ID, view.Policy, view.PreviousLeader, view.DataBytes = hosted.GetShard(), hosted.GetPolicy(), hosted.followedLeader, hosted.EstimateDataBytes()
 	view.Table, view.Manual, view.TableAge = hosted.GetTable()
 	view.Files = hosted.GetFiles()
+	view.ArchiveBytes = hosted.GetFiles().GetListedBytes()
+	view.Rooms = (*archiveHost)(e)
 	view.Ready, view.CatchUpDuration = view.Ready[:0], hosted.MeasureCatchUpDuration()
 	view.LacksFastQuorum = hosted.LacksFastQuorum()
 	hosted.lackedFastQuorum = view.LacksFastQuorum

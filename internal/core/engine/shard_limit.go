@@ -27,12 +27,18 @@ const (
 )
 
 // FreeSpace is the data that a node can add before it refuses new data.
-type FreeSpace struct{ MemoryBytes, DiskBytes int64 }
+type FreeSpace struct {
+	MemoryBytes, DiskBytes int64
+	// ReserveGrowthBytes is how far further archive files can raise the disk limit, which they do byte for byte.
+	ReserveGrowthBytes int64
+}
 
 type shardLimits struct {
 	// freeSpace is valid once isMeasured.
 	freeSpace  FreeSpace
 	isMeasured bool
+	// archiveRoomBytes is the size of the archives that the node can still take, as of that measurement.
+	archiveRoomBytes int64
 	// oversized lists the shards that this node has no more room for.
 	oversized []quorum.ShardID
 	// named lists the shards that this node or a peer found oversized at the last update.
@@ -44,6 +50,8 @@ func (e *Engine) SetFreeSpace(space FreeSpace) {
 	e.shardLimits.freeSpace = space
 	e.shardLimits.isMeasured = true
 	e.env.Files.SetFreeDiskBytes(space.DiskBytes)
+	roomBytes := e.env.Files.MeasureRoomBytes()
+	e.shardLimits.archiveRoomBytes = max(roomBytes/2, roomBytes-space.ReserveGrowthBytes)
 }
 
 func (e *Engine) updateShardLimits() {

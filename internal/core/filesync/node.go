@@ -66,6 +66,22 @@ func (n *Node) Init(env *replica.Env, host Host, options Options) {
 // SetFreeDiskBytes reports the data that the node can add to its disk before it refuses new data.
 func (n *Node) SetFreeDiskBytes(freeBytes int64) { n.freeDiskBytes = freeBytes }
 
+// MeasureRoomBytes returns the size of the further files that the node can fetch, after those that it already awaits.
+// The files of a former member count as room: they are deleted, or else spare the fetches at its return.
+func (n *Node) MeasureRoomBytes() int64 {
+	// The limit leaves room for the sums.
+	roomBytes := min(n.freeDiskBytes, math.MaxInt64/2) - n.listedBytes/diskReserveDivisor
+	for _, attached := range n.shards {
+		switch {
+		case !attached.hasState():
+			roomBytes += attached.inventory.storedBytes
+		case attached.needsOldFiles():
+			roomBytes -= attached.inventory.missingBytes
+		}
+	}
+	return max(roomBytes, 0)
+}
+
 // GetTailBytes returns the size of the tails of all replicas, without the frozen ones.
 func (n *Node) GetTailBytes() int64 { return n.tailBytes }
 

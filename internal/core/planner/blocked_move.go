@@ -37,6 +37,8 @@ func (s *shardPlan) describeJoinObstacle(missing *member, isDamped bool) string 
 	switch fits := s.fitsOn(missing.id); {
 	case missing.verdict.State != health.Healthy:
 		return fmt.Sprintf("should take replicas, but their leader finds it %s: %s", missing.verdict.State, DescribeRemedy(missing.getName()))
+	case !s.hasArchiveRoom(missing.id):
+		return "has no room for a shard's archive files: free or enlarge its disk, or replace it by a larger node"
 	case !fits && isLoadKnown:
 		return "has no room for 1.5 times a shard's data: raise its memory-limit, free its disk, or replace it by a larger node"
 	case !fits:

@@ -30,9 +30,9 @@ const (
 type joinSlot struct {
 	shard  quorum.ShardID
 	seenAt time.Duration
-	// Each of receivers is being sent dataBytes.
-	receivers []quorum.NodeID
-	dataBytes int64
+	// Each of receivers is being sent dataBytes, and will then fetch archiveBytes.
+	receivers               []quorum.NodeID
+	dataBytes, archiveBytes int64
 }
 
 // budget limits the changes that one node starts.
@@ -69,13 +69,14 @@ func (b *budget) reserveJoinSlot(slot joinSlot) {
 	b.joins = append(b.joins, slot)
 }
 
-func (b *budget) sumJoinBytes(receiver quorum.NodeID) (sumBytes int64) {
+func (b *budget) sumJoinBytes(receiver quorum.NodeID) (dataBytes, archiveBytes int64) {
 	for _, slot := range b.joins {
 		if slices.Contains(slot.receivers, receiver) {
-			sumBytes += slot.dataBytes
+			dataBytes += slot.dataBytes
+			archiveBytes += slot.archiveBytes
 		}
 	}
-	return sumBytes
+	return dataBytes, archiveBytes
 }
 
 func (b *budget) releaseJoinSlot(shard quorum.ShardID) {

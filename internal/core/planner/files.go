@@ -8,6 +8,25 @@ type FileCopies interface {
 	HasQuorumOfCopies(table quorum.Table) bool
 }
 
+// ArchiveRooms knows the size of the further archive files that each peer can take.
+type ArchiveRooms interface {
+	GetArchiveRoom(node quorum.NodeID) (roomBytes uint64, isKnown bool)
+}
+
+// archiveOverheadPercent covers the reserves of a node's disk, which grow with its archive.
+const archiveOverheadPercent = 105
+
+// hasArchiveRoom reports that node can fetch the shard's files, and those of the other joins that this node leads.
+// Without that room it would vote, and never be a copy of the archive.
+func (s *shardPlan) hasArchiveRoom(node quorum.NodeID) bool {
+	if s.view.ArchiveBytes == 0 {
+		return true
+	}
+	roomBytes, isKnown := s.view.Rooms.GetArchiveRoom(node)
+	_, joinBytes := s.budget.sumJoinBytes(node)
+	return !isKnown || uint64(archiveOverheadPercent*(s.view.ArchiveBytes+joinBytes)/100) <= roomBytes
+}
+
 // mustAwaitFiles reports that table removes a responsive member before a write quorum of the rest has the files.
 // The member's votes move meanwhile. A joiner that has not caught up may always leave, so that a failed join ends.
 func (s *shardPlan) mustAwaitFiles(table quorum.Table) bool {

@@ -85,7 +85,7 @@ func (s *shardPlan) buildTableWithJoiners(members []member) quorum.Table {
 }
 
 func (s *shardPlan) reserveJoinSlot(members []member) {
-	slot := joinSlot{shard: s.view.ID, seenAt: s.now, dataBytes: s.view.DataBytes}
+	slot := joinSlot{shard: s.view.ID, seenAt: s.now, dataBytes: s.view.DataBytes, archiveBytes: s.view.ArchiveBytes}
 	for index := range members {
 		if isCatchingUp(&members[index]) {
 			slot.receivers = append(slot.receivers, members[index].id)

@@ -45,6 +45,9 @@ type ShardView struct {
 	PreviousLeader quorum.NodeID
 	// DataBytes is the size of the shard's state.
 	DataBytes int64
+	// ArchiveBytes is the size of its archive files. Rooms may be nil if that is 0.
+	ArchiveBytes int64
+	Rooms        ArchiveRooms
 	// Ready is parallel to Table.Members: caught up, has acknowledged Table, and not recovering.
 	Ready []bool
 	// Files may be nil if the shard has no archive files.

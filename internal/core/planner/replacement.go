@@ -122,12 +122,16 @@ func (s *shardPlan) findSubstitute(leaver *member) (best member, found bool) {
 // fitsOn reports that a copy of the shard leaves node below its limits, together with the copies that this node is
 // sending to it. Other leaders may be sending too, so the receiver checks again.
 func (s *shardPlan) fitsOn(node quorum.NodeID) bool {
+	if !s.hasArchiveRoom(node) {
+		return false
+	}
 	load, isKnown := s.monitor.GetLoad(node)
 	if !isKnown {
 		// A shard that has filled a member would fill the next node too.
 		return countMembers(s.members, func(m *member) bool { return m.verdict.State == health.Limited && m.intended }) == 0
 	}
-	return uint64(copyOverheadPercent*(s.view.DataBytes+s.budget.sumJoinBytes(node))/100) <= load.FreeBytes
+	joinBytes, _ := s.budget.sumJoinBytes(node)
+	return uint64(copyOverheadPercent*(s.view.DataBytes+joinBytes)/100) <= load.FreeBytes
 }
 
 // drawWeightedRank returns the highest of Capacity hashes, so that a node ranks first in proportion to its capacity.

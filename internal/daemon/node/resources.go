@@ -114,6 +114,7 @@ func (n *Node) measureFreeSpace(liveBytes int64, wasLimited bool) (space engine.
 		minFreeBytes += min(minFreeBytes/100*hysteresisPercent, maxDiskHysteresisBytes)
 	}
 	space = engine.FreeSpace{MemoryBytes: max(maxLiveBytes-liveBytes, 0), DiskBytes: math.MaxInt64}
+	space.ReserveGrowthBytes = max(oneShardMergeBytes-n.archive.listedBytes.Load(), 0)
 	freeDiskBytes, diskErr := n.store.FreeBytes()
 	if diskErr == nil {
 		space.DiskBytes = max(freeDiskBytes-minFreeBytes, 0)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dustin/go-humanize"
+
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/monitoring/clusterstatus"
 )
@@ -97,10 +99,36 @@ func describeBlockers(status *wqkvv1.ClusterStatus, leavingName string) string {
 	if count := countStoppedShards(status); count > 0 {
 		clauses += fmt.Sprintf("; %d shards are not serving and cannot move%s", count, describeOutage(status))
 	}
+	clauses += describeAwaitedFiles(status)
 	if count := len(status.GetUnavailableFiles()); count > 0 {
 		clauses += fmt.Sprintf("; %d archive files have no good copy within reach: start the nodes that are down, or see 'wqkv recover drop-file --help'", count)
 	}
 	return clauses
+}
+
+// describeAwaitedFiles returns a clause for the node that lacks the most archive files in the shards with too few copies, or "".
+func describeAwaitedFiles(status *wqkvv1.ClusterStatus) string {
+	isFetching := map[string]bool{}
+	for _, shard := range status.GetShards() {
+		for _, member := range shard.GetIncompleteMembers() {
+			isFetching[member.Node] = isFetching[member.Node] || shard.LacksArchiveCopies && member.Fetching
+		}
+	}
+	var last *wqkvv1.NodeSummary
+	for _, node := range status.GetNodes() {
+		if isFetching[node.Name] && node.Archive.GetMissingBytes() > last.GetArchive().GetMissingBytes() {
+			last = node
+		}
+	}
+	if last == nil {
+		return ""
+	}
+	missingBytes := last.Archive.MissingBytes
+	if last.Disk != nil && last.Disk.RoomBytes < missingBytes {
+		return fmt.Sprintf("; %s has yet to fetch %s of archive files, and has room for %s: free or enlarge its disk, or replace it by a larger node",
+			last.Name, humanize.IBytes(missingBytes), humanize.IBytes(last.Disk.RoomBytes))
+	}
+	return fmt.Sprintf("; %s has yet to fetch %s of archive files: if that does not fall, check its log and its free disk space", last.Name, humanize.IBytes(missingBytes))
 }
 
 // describeBlockedMoves returns a clause for the first faulty node that an awaited shard lacks, or else for the first cause that

@@ -68,6 +68,11 @@ func TestRemovalNamesTheFaultySuccessor(t *testing.T) {
 func TestRemovalNamesUnavailableFiles(t *testing.T) {
 	status := &wqkvv1.ClusterStatus{UnavailableFiles: []*wqkvv1.UnavailableFile{{Shard: 1}}}
 	requireSubstring(t, describeBlockers(status, "n2"), "1 archive files have no good copy")
+	status = &wqkvv1.ClusterStatus{
+		Shards: []*wqkvv1.ShardStatus{{LacksArchiveCopies: true, IncompleteMembers: []*wqkvv1.IncompleteMember{{Node: "n6", Fetching: true}}}},
+		Nodes:  []*wqkvv1.NodeSummary{{Name: "n6", Archive: &wqkvv1.ArchiveStatus{MissingBytes: 400 << 20}, Disk: &wqkvv1.DiskForecast{RoomBytes: 20 << 20}}},
+	}
+	requireSubstring(t, describeBlockers(status, "n2"), "n6 has yet to fetch 400 MiB of archive files, and has room for 20 MiB")
 }
 
 func TestMembershipChangeFindsJoiningNodeByNameAndNamesItsBlockers(t *testing.T) {
