@@ -112,7 +112,7 @@ The amplifications are computed, for the year's shard, without the young tiers.
 |---|---|
 | The archive may expire a hold before a closing in a later tail, so the hold's outcome must be in its closing's tail too | `Freeze` copies it into each new tail while the capture is in transit |
 | Freeze at 1 MiB, which is every 6 minutes for a shard at the peak and every 5 s for the merchant, or earlier over the node's budget | As asked. One tail is frozen at a time, so under a burst the next one is simply larger |
-| A builder whose memory fails before it sums a merge's records goes unnoticed | The builder compares the result with its inputs' descriptors or, for a partial step, with a second read of them. No other member checks it |
+| A builder whose memory fails before it sums a merge's records goes unnoticed | The builder compares the result with its inputs' descriptors or, for a partial step, with a second read of them. The other members [repeat that comparison](merged-file-checks.md) |
 | After `DropFile`, a write without `first_sent_at` cannot be told from a resend of a lost one | The drop makes that field required for good |
 
 Still open:

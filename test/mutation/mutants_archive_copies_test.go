@@ -14,6 +14,10 @@ func init() {
 			name: "any_file_makes_a_keeper", file: "filesync/deletion.go", testName: "TestFormerMemberKeepsTheArchiveOnlyWithEveryFile",
 			original: "s.isIntended(s.getSelf()) && !s.keepsArchive", replacement: "false",
 		},
+		{
+			name: "merged_file_is_reported_unchecked", file: "filesync/member.go", testName: "TestMembersRefuseAMergedFileThatLacksARecord",
+			original: " && s.isChecked(lane)",
+		},
 	} {
 		added.file = "core/" + added.file
 		added.testPackage = "core/engine"

@@ -1,6 +1,8 @@
 package engine_test
 
 import (
+	"bytes"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -125,4 +127,53 @@ func TestReturningMemberNeedsNoRoomForTheFilesThatItKeeps(t *testing.T) {
 	c.nodes[3].flushDelay = 0
 	c.Advance(time.Minute)
 	c.waitForMembers(1, 2, 3)
+}
+
+func TestMembersRefuseAMergedFileThatLacksARecord(t *testing.T) {
+	c := startClusterWithFiles(t, 3, mergeFourFiles)
+	isBuild := func(job *filesync.Job) bool { return job.Kind == filesync.JobBuild && len(c.listFiles(1)) == 4 }
+	for _, id := range allNodes {
+		c.nodes[id].isJobStalled = isBuild
+	}
+	c.addFiles(1, 1)
+	c.waitForExactFiles(1, 1)
+	buildMerged := func(inputs []*archive.Descriptor) (archive.Descriptor, []byte) {
+		var builder archive.Builder
+		merge := archive.Merge{Extent: archive.Extent{Tails: archive.Range{First: 1, Last: 4}, Hashes: archive.AllHashes}, Inputs: inputs}
+		loadErr := builder.LoadMerge(merge, func(name archive.Name) io.ReaderAt {
+			return c.nodes[1].getArchive().GetData(archive.Key{Shard: dataShard, Name: name})
+		})
+		descriptor, content, err := builder.Build()
+		if loadErr != nil || err != nil {
+			t.Fatal(loadErr, err)
+		}
+		return descriptor, content
+	}
+	correct, _ := buildMerged(c.listFiles(1))
+	faulty, faultyContent := buildMerged(c.listFiles(1)[1:])
+
+	// The first builder reports and serves the faulty file in place of its own.
+	var faultyBuilder quorum.NodeID
+	c.intercept = func(sent frame) bool {
+		index := bytes.Index(sent.data, correct.AppendTo(nil))
+		if index >= 0 && faultyBuilder == 0 {
+			faultyBuilder = sent.from
+			if err := c.nodes[faultyBuilder].getArchive().SaveFile(dataShard, &faulty, bytes.NewReader(faultyContent)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if index >= 0 && sent.from == faultyBuilder {
+			copy(sent.data[index:], faulty.AppendTo(nil))
+		}
+		return false
+	}
+	c.resumeFileCopies(allNodes...)
+	c.Advance(3 * time.Second)
+	if len(c.listFiles(1)) != 4 || !c.hasFiles(1, []*archive.Descriptor{&faulty}) {
+		t.Fatalf("the catalog has %d files, expected the 4 inputs although the leader has fetched the faulty file", len(c.listFiles(1)))
+	}
+	c.Advance(10 * time.Second)
+	if files := c.listFiles(1); len(files) != 1 || *files[0] != correct {
+		t.Fatalf("the catalog has %d files, expected the one of the next builder", len(files))
+	}
 }

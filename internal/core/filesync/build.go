@@ -100,8 +100,8 @@ func (h *historySeries) prepareBuild(extent archive.Extent) (plan buildPlan, ok 
 	}}, ok
 }
 
-// loadMerge reads the inputs twice unless their descriptors give the summary. No other replica checks a merged file
-// against its inputs, so a fault in the builder's memory would otherwise replace records on all of them.
+// loadMerge reads the inputs twice unless their descriptors give the summary. A member without the inputs
+// cannot repeat that comparison, and a fault in the builder's memory must not replace records on any replica.
 func loadMerge(builder *archive.Builder, merge archive.Merge, getData fileReader) (archive.Summary, error) {
 	expected, ok := merge.SumInputs()
 	if !ok {

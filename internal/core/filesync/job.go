@@ -18,7 +18,7 @@ const (
 	JobBuild
 	// JobSave flushes a file that the node has built.
 	JobSave
-	// JobVerify reads a whole file.
+	// JobVerify reads a whole file, and for a merged one may read its inputs.
 	JobVerify
 	// JobDelete removes files.
 	JobDelete

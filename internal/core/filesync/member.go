@@ -1,6 +1,7 @@
 package filesync
 
 import (
+	"cmp"
 	"time"
 
 	"bunting.example/wqkv/internal/core/archive"
@@ -42,6 +43,9 @@ type assignment struct {
 	// file is the one that the task names or, before that, the one that this member has built for it. It may be nil.
 	file                           *file
 	isBuildStarted, hasBuildFailed bool
+	// offerIndex is that of the first offer that named file. The builder had applied no later entry.
+	offerIndex uint64
+	check      mergeCheck
 }
 
 func (s *Shard) receiveOffer(from quorum.NodeID, message *replica.Message) {
@@ -83,6 +87,7 @@ func (s *Shard) adoptOffer(next offer) {
 		}
 		if isKnown(&nextTask.file) {
 			s.assignFile(lane, new(nextTask.file))
+			s.assignments[lane].offerIndex = cmp.Or(s.assignments[lane].offerIndex, next.index)
 		}
 	}
 	s.offer = next
@@ -110,6 +115,7 @@ func (s *Shard) advanceMember() {
 	if !s.node.env.DiskFailed {
 		s.startBuilds()
 		s.startFetches()
+		s.startMergeChecks()
 		s.deleteFiles()
 	}
 	s.requestRelease()
@@ -165,7 +171,7 @@ func (s *Shard) buildReport() (built report) {
 		switch {
 		case current.file == nil || current.file.presence != intact:
 		case isKnown(&s.offer.tasks[lane].file):
-			progress.hasFile = current.file.name == s.offer.tasks[lane].file.Name
+			progress.hasFile = current.file.name == s.offer.tasks[lane].file.Name && s.isChecked(lane)
 		default:
 			progress.built = *current.file.descriptor
 		}

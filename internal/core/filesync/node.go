@@ -49,8 +49,8 @@ type Node struct {
 	pacing   [laneCount]taskPacer
 	building [laneCount]int
 	fetches  fetchLimiter
-	// isDeleting and isVerifying are true while such a job runs.
-	isDeleting, isVerifying bool
+	// isDeleting, isVerifying and isCheckingMerge are true while such a job runs.
+	isDeleting, isVerifying, isCheckingMerge bool
 	// deleteAt delays the next deletion after a failed one.
 	deleteAt time.Duration
 }
