@@ -6,7 +6,7 @@
 
 **Cause.** A start took each valid name in the directory for an intact file, and the periodic check compared only names. The scrub needs 2.3 days per TB.
 
-**Fix.** A start opens each file and reads its size, in jobs of 4,096 files. The inventory compares that size with the descriptor in one place, whichever of the two arrives first.
+**Fix.** A start opens each file and reads its size, in eight concurrent jobs of 4,096 files. The inventory compares that size with the descriptor in one place, whichever of the two arrives first.
 A file that differs or cannot be opened is damaged, and so is verified and fetched again. Reading a block of each file was rejected: with direct I/O that is 30 s for 300,000 files, and it proves little.
 Wrong content of the right size is still found only by a read or by the scrub.
 

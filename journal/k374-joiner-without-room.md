@@ -11,8 +11,10 @@ The shards also had one copy of their archive less for good, which is the lastin
 The blocked move then names the node and the remedy. The existing figure for free space could not be used, since it is the lower of memory and disk, and an archive is far larger than memory.
 The files that a node keeps without a replica count as room. Without that, a member with a disk that is over half full could never return after a slow period.
 
+The first version let a node join while its room was unknown. It passed its test and failed on real processes, because a new node counts as healthy before its first frame. A join now waits for that frame.
+
 Several leaders can still fill one joiner at the same moment, and writes can fill it later. For those cases, and below version 6, the command names the node that lacks the most files, with its room.
 
 **Cost.** About 7 bytes in each frame that has a clock reading. A dead member is no longer replaced while no node has room for its files; before, the replacement voted without them.
 
-**Tests.** `TestJoinerNeedsRoomForTheArchive`, `TestReturningMemberNeedsNoRoomForTheFilesThatItKeeps`, and `TestRemovalNamesUnavailableFiles`.
+**Tests.** `TestJoinerNeedsRoomForTheArchive`, `TestJoinerIsNotChosenBeforeItHasReportedItsRoom`, `TestReturningMemberNeedsNoRoomForTheFilesThatItKeeps`, and `TestRemovalNamesUnavailableFiles`.

@@ -1,6 +1,9 @@
 package engine
 
 import (
+	"math"
+
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/filesync"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -68,6 +71,9 @@ func (h *archiveHost) WakeShard(id quorum.ShardID) *filesync.Shard {
 
 // GetArchiveRoom implements planner.ArchiveRooms.
 func (h *archiveHost) GetArchiveRoom(node quorum.NodeID) (roomBytes uint64, isKnown bool) {
+	if h.env.ProtocolVersion < protocol.Version6 {
+		return math.MaxInt64, true
+	}
 	known := (*Engine)(h).findPeer(node)
 	if known == nil {
 		return 0, false

@@ -12,6 +12,7 @@ import (
 	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/filesync"
+	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/testsupport/kvtest"
 )
@@ -175,5 +176,37 @@ func TestMembersRefuseAMergedFileThatLacksARecord(t *testing.T) {
 	c.Advance(10 * time.Second)
 	if files := c.listFiles(1); len(files) != 1 || *files[0] != correct {
 		t.Fatalf("the catalog has %d files, expected the one of the next builder", len(files))
+	}
+}
+
+func TestJoinerIsNotChosenBeforeItHasReportedItsRoom(t *testing.T) {
+	if kvtest.GetTestVersion(t) < protocol.Version6 {
+		t.Skip("nodes report their room from protocol version 6")
+	}
+	c := createFileCluster(t, enablePlanner)
+	members := []quorum.NodeID{1, 2, 3}
+	c.clusterMap.ReplicaCount = len(members)
+	c.clusterMap.Shards = []placement.Shard{{Members: members}, {Members: members}}
+	allMapNodes := c.clusterMap.Nodes
+	c.clusterMap.Nodes = allMapNodes[:len(members)]
+	c.sendMap(members...)
+	c.waitForRecovery(members...)
+	c.WaitForLeader(1)
+	c.addFiles(1, oldFileCount)
+	c.Advance(3 * time.Second)
+
+	c.nodes[4].engine.SetFreeSpace(engine.FreeSpace{MemoryBytes: 1 << 30})
+	next := *c.clusterMap
+	next.Version++
+	next.Nodes = allMapNodes[:4]
+	next.Shards = []placement.Shard{next.Shards[0], {Members: []quorum.NodeID{1, 2, 4}}}
+	c.clusterMap = &next
+	c.sendMap(members...)
+	c.Advance(10 * stepInterval)
+	c.sendMap(4)
+	for end := c.Now + 5*time.Second; c.Now < end; c.Advance(stepInterval) {
+		if slices.Contains(c.listMembers(), 4) {
+			t.Fatal("node 4 has joined without any free disk space")
+		}
 	}
 }

@@ -6,6 +6,7 @@ package engine
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"bunting.example/wqkv/internal/base/codec"
@@ -52,6 +53,13 @@ func (e *Engine) SetFreeSpace(space FreeSpace) {
 	e.env.Files.SetFreeDiskBytes(space.DiskBytes)
 	roomBytes := e.env.Files.MeasureRoomBytes()
 	e.shardLimits.archiveRoomBytes = max(roomBytes/2, roomBytes-space.ReserveGrowthBytes)
+}
+
+func (l *shardLimits) getArchiveRoom() (roomBytes uint64) {
+	if !l.isMeasured {
+		return math.MaxInt64
+	}
+	return uint64(l.archiveRoomBytes)
 }
 
 func (e *Engine) updateShardLimits() {

@@ -5,44 +5,68 @@ import (
 	"bunting.example/wqkv/internal/core/archive"
 )
 
-// maxListedFiles bounds one job of the listing, and so the work of its Finish on the event loop.
-const maxListedFiles = 4096
+const (
+	// maxListedFiles bounds one job of the listing, and so the work of its Finish on the event loop.
+	maxListedFiles = 4096
+	// maxListingJobs run at once, because after a reboot each file can cost a read of the disk.
+	maxListingJobs = 8
+)
+
+// listing is the progress of the search for the files on the disk.
+type listing struct {
+	// keys are those that no job has taken.
+	keys     []archive.Key
+	jobCount int
+}
 
 // listFiles deletes nothing: an entry that a replica has yet to apply may name any file.
 func (n *Node) listFiles() {
 	n.isListingStarted = true
-	n.measureFiles(archive.Disk.ListKeys)
+	var keys []archive.Key
+	n.host.StartArchiveJob(&Job{
+		Kind:   JobRead,
+		Run:    func(disk archive.Disk) { keys = disk.ListKeys() },
+		Finish: func() { n.continueListing(&listing{keys: keys}) },
+	})
 }
 
-// measureFiles adds the files that listKeys returns to the inventories, in a sequence of jobs.
-func (n *Node) measureFiles(listKeys func(archive.Disk) []archive.Key) {
-	var keys []archive.Key
-	var sizes []int64
+func (n *Node) continueListing(progress *listing) {
+	for len(progress.keys) > 0 && progress.jobCount < maxListingJobs {
+		n.measureFiles(progress)
+	}
+	if progress.jobCount > 0 {
+		return
+	}
+	n.isListed = true
+	for _, attached := range n.shards {
+		n.host.WakeShard(attached.replica.GetShard())
+	}
+}
+
+// measureFiles starts the job that adds the next files to the inventories.
+func (n *Node) measureFiles(progress *listing) {
+	keys := progress.keys[:min(len(progress.keys), maxListedFiles)]
+	progress.keys = progress.keys[len(keys):]
+	progress.jobCount++
+	// No descriptor has the size 0, so a file that cannot be opened counts as damaged.
+	sizes := make([]int64, len(keys))
 	run := func(disk archive.Disk) {
-		keys = listKeys(disk)
-		for _, key := range keys[:min(len(keys), maxListedFiles)] {
+		for index, key := range keys {
 			sizeBytes, err := disk.MeasureFile(key)
-			if err != nil {
-				sizeBytes = 0 // no descriptor has that size, so the copy counts as damaged
+			if err == nil {
+				sizes[index] = sizeBytes
 			}
-			sizes = append(sizes, sizeBytes)
 		}
 	}
 	n.host.StartArchiveJob(&Job{Kind: JobRead, Run: run, Finish: func() {
-		for index, sizeBytes := range sizes {
-			owner := n.host.WakeShard(keys[index].Shard)
+		for index, key := range keys {
+			owner := n.host.WakeShard(key.Shard)
 			if owner != nil {
-				owner.inventory.setStored(owner.inventory.findOrAdd(keys[index].Name), sizeBytes)
+				owner.inventory.setStored(owner.inventory.findOrAdd(key.Name), sizes[index])
 			}
 		}
-		if len(keys) > len(sizes) {
-			n.measureFiles(func(archive.Disk) []archive.Key { return keys[len(sizes):] })
-			return
-		}
-		n.isListed = true
-		for _, attached := range n.shards {
-			n.host.WakeShard(attached.replica.GetShard())
-		}
+		progress.jobCount--
+		n.continueListing(progress)
 	}})
 }
 

@@ -37,6 +37,9 @@ func (s *shardPlan) describeJoinObstacle(missing *member, isDamped bool) string 
 	switch fits := s.fitsOn(missing.id); {
 	case missing.verdict.State != health.Healthy:
 		return fmt.Sprintf("should take replicas, but their leader finds it %s: %s", missing.verdict.State, DescribeRemedy(missing.getName()))
+	case s.awaitsArchiveRoom(missing.id):
+		s.scheduleRetry()
+		return "has not yet reported its free disk space"
 	case !s.hasArchiveRoom(missing.id):
 		return "has no room for a shard's archive files: free or enlarge its disk, or replace it by a larger node"
 	case !fits && isLoadKnown:

@@ -16,8 +16,17 @@ type ArchiveRooms interface {
 // archiveOverheadPercent covers the reserves of a node's disk, which grow with its archive.
 const archiveOverheadPercent = 105
 
+// awaitsArchiveRoom reports that node has yet to say whether the shard's files fit. A new peer counts as healthy before its first frame.
+func (s *shardPlan) awaitsArchiveRoom(node quorum.NodeID) bool {
+	if s.view.ArchiveBytes == 0 {
+		return false
+	}
+	_, isKnown := s.view.Rooms.GetArchiveRoom(node)
+	return !isKnown
+}
+
 // hasArchiveRoom reports that node can fetch the shard's files, and those of the other joins that this node leads.
-// Without that room it would vote, and never be a copy of the archive.
+// Without that room it would vote, and never be a copy of the archive. A node whose room is unknown has not failed.
 func (s *shardPlan) hasArchiveRoom(node quorum.NodeID) bool {
 	if s.view.ArchiveBytes == 0 {
 		return true

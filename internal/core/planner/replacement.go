@@ -108,7 +108,7 @@ func (s *shardPlan) findSubstitute(leaver *member) (best member, found bool) {
 	for _, id := range s.nodeScratch {
 		peer := s.describeNode(id, s.intended)
 		if peer.class != classHealthy || !peer.isActive() || findMember(s.members, id) != nil || !s.keepsSpread(leaver, &peer) || !s.fitsOn(id) ||
-			peer.intended && s.isJoinDelayed(id) {
+			s.awaitsArchiveRoom(id) || peer.intended && s.isJoinDelayed(id) {
 			continue
 		}
 		rank := drawWeightedRank(s.view.ID, peer.node)>>1 | uint64(countIf(peer.node.Cell == preferred.Cell))<<63
