@@ -30,8 +30,6 @@ func startClusterWithArchive(t *testing.T, fileCount uint64) []*testNode {
 			})
 		})
 	}
-	// A later entry makes each log record the commit of the last AddFile.
-	mustCall(t, nodes[0].kv.Put, buildOverwrite("account", "0"))
 	return nodes
 }
 
@@ -86,36 +84,56 @@ func TestNodeWithoutItsArchiveFilesIsNotRecovered(t *testing.T) {
 	}
 }
 
+// countListedFiles waits until node has found the files on its disk.
+func countListedFiles(t *testing.T, node *testNode) uint64 {
+	var status *wqkvv1.NodeStatus
+	waitUntil(t, "the node has the map and has listed its files", func() bool {
+		status = mustCall(t, node.admin.GetNodeStatus, &wqkvv1.GetNodeStatusRequest{})
+		return status.Info.GetInitialized() && len(status.Shards) > 0 && !slices.ContainsFunc(status.Shards, (*wqkvv1.ShardStatus).GetListingArchive)
+	})
+	return status.Archive.GetFileCount()
+}
+
 func TestClearLostStateRefusesCopiesWithoutArchive(t *testing.T) {
-	for name, completeCount := range map[string]int{"no complete copy": 0, "one complete copy": 1} {
+	for name, keepsOneArchive := range map[string]bool{"no complete copy": false, "one complete copy": true} {
 		t.Run(name, func(t *testing.T) {
-			nodes := startClusterWithArchive(t, 2)
+			nodes := startClusterWithArchive(t, 3)
 			for _, node := range nodes {
 				node.stop()
 			}
+			// A node that stops before it has saved its commit index restarts with an older catalog.
+			newestIndex := 0
 			for index, node := range nodes {
 				original := node.config.DataDirectory
 				node.config.DataDirectory = filepath.Join(t.TempDir(), "copy")
 				requireNoError(t, os.CopyFS(node.config.DataDirectory, os.DirFS(original)))
-				if index >= completeCount {
-					truncateArchiveFiles(t, node.config.DataDirectory)
-				}
 				nodes[index] = startCopy(t, node.config)
+				if countListedFiles(t, nodes[index]) > countListedFiles(t, nodes[newestIndex]) {
+					newestIndex = index
+				}
 			}
-			waitForMaps(t, nodes, 1)
-			for _, node := range nodes {
-				waitUntil(t, "the node has listed its files", func() bool {
-					return !slices.ContainsFunc(mustCall(t, node.admin.GetNodeStatus, &wqkvv1.GetNodeStatusRequest{}).Shards, (*wqkvv1.ShardStatus).GetListingArchive)
+			for index, node := range nodes {
+				if index != newestIndex || !keepsOneArchive {
+					node.stop()
+					truncateArchiveFiles(t, node.config.DataDirectory)
+					nodes[index] = startCopy(t, node.config)
+					countListedFiles(t, nodes[index])
+				}
+			}
+			admin := nodes[newestIndex].admin
+			if keepsOneArchive {
+				waitUntil(t, "the nodes have heard their witnesses", func() bool {
+					return !slices.ContainsFunc(nodes, func(node *testNode) bool {
+						return mustCall(t, node.admin.GetNodeStatus, &wqkvv1.GetNodeStatusRequest{}).AwaitsWitnesses
+					})
 				})
-			}
-			if completeCount > 0 {
-				mustCall(t, nodes[0].admin.ClearLostState, &wqkvv1.ClearLostStateRequest{AllNodes: true})
+				mustCall(t, admin.ClearLostState, &wqkvv1.ClearLostStateRequest{AllNodes: true})
 				return
 			}
-			for _, request := range []*wqkvv1.ClearLostStateRequest{{AllNodes: true}, {Node: "n2"}} {
-				expectCallError(t, nodes[0].admin.ClearLostState, request, connect.CodeFailedPrecondition, "no node has all archive files")
+			for _, request := range []*wqkvv1.ClearLostStateRequest{{AllNodes: true}, {Node: nodes[newestIndex].config.Name}} {
+				expectCallError(t, admin.ClearLostState, request, connect.CodeFailedPrecondition, "no node has all archive files")
 			}
-			mustCall(t, nodes[0].admin.ClearLostState, &wqkvv1.ClearLostStateRequest{AllNodes: true, AcceptDamage: true})
+			mustCall(t, admin.ClearLostState, &wqkvv1.ClearLostStateRequest{AllNodes: true, AcceptDamage: true})
 		})
 	}
 }
