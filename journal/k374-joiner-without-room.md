@@ -12,6 +12,7 @@ The blocked move then names the node and the remedy. The existing figure for fre
 The files that a node keeps without a replica count as room. Without that, a member with a disk that is over half full could never return after a slow period.
 
 The first version let a node join while its room was unknown. It passed its test and failed on real processes, because a new node counts as healthy before its first frame. A join now waits for that frame.
+The second failed there too, because a node first measured its disk 250 ms after its start. It now does so before its first frame.
 
 Several leaders can still fill one joiner at the same moment, and writes can fill it later. For those cases, and below version 6, the command names the node that lacks the most files, with its room.
 

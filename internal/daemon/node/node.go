@@ -201,6 +201,9 @@ func (n *Node) start() error {
 	_, _ = cryptorand.Read(engineConfig.Secret[:]) // it never fails
 	n.loop.engine = engine.New(engineConfig, n.loop, restored, n.loop.readClock())
 	n.inheritClocks()
+	// A leader may choose this node for a join by its first frame, before the loop's first report of its usage.
+	space, _ := n.measureFreeSpace(0, false)
+	n.loop.engine.SetFreeSpace(space)
 	if stored != nil {
 		n.installMap(n.loop.engine, stored)
 	}
