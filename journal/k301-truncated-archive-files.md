@@ -16,4 +16,4 @@ The search for files to delete walked all unlisted ones in each step of the even
 
 **Cost.** One `open` and one `stat` for each file at a start, during which the node builds and fetches no file.
 
-**Tests.** `TestTruncatedFileIsNoCopy` and `TestChangedFilesAreFoundInBoundedSteps`.
+**Tests.** `TestTruncatedFileIsNoCopy`, the simulator's `TestTruncatingEachArchiveInTurnLosesNoFile`, and `TestChangedFilesAreFoundInBoundedSteps`.

@@ -126,6 +126,41 @@ func TestWipingEachDiskInTurnLosesNoFile(t *testing.T) {
 	}, "archive: save refused by a full disk")
 }
 
+// An interrupted copy of a data directory leaves the names of its files without their content.
+func TestTruncatingEachArchiveInTurnLosesNoFile(t *testing.T) {
+	runDirectedSeeds(t, 6, func(c *cluster) {
+		s := c.buildArchiveScenario()
+		s.paymentInterval, s.requestInterval = 0, 100*millisecond
+		c.start(s)
+		c.runFor(2 * time.Second)
+		c.areClientsStopped = true
+		c.runFor(2 * time.Second)
+		shard := c.shards[1]
+		for _, victim := range c.drawMembers(shard) {
+			victim.stop(powerLoss)
+			for _, file := range shard.listed {
+				if file.hasGoodCopyOn(victim) {
+					c.count("archive: copy damaged")
+					victim.fs.EditFile(file.path, func([]byte) []byte { return nil })
+				}
+			}
+			victim.boot()
+			c.runUntil(progressTimeout, func() string {
+				if slices.ContainsFunc(c.nodes, func(n *node) bool { return !n.process.hasRecovered() }) {
+					return "a node has not recovered"
+				}
+				return ""
+			})
+			c.waitForCopies(shard)
+			if !shard.canCheckKeys(^nodeSet(0)) {
+				failf("a file has no good copy after the truncation on %s", victim.name)
+			}
+		}
+		c.runConvergencePhase()
+		c.runArchivePhase()
+	}, "archive: copy damaged")
+}
+
 func TestDroppedFileRefusesItsWrites(t *testing.T) {
 	runArchiveSeeds(t, []string{fileLoss.name}, nil, "archive: drop_file", "archive: write of a dropped file refused", "undated write refused")
 }
