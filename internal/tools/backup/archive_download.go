@@ -102,7 +102,7 @@ type archiveDownload struct {
 	isStored map[archive.Name]bool
 	// providers has the nodes that have delivered a file of each shard.
 	providers map[quorum.ShardID][]quorum.NodeID
-	traffic  ArchiveTraffic
+	traffic   ArchiveTraffic
 	// storedBytes and totalBytes count the files of the present catalogs.
 	storedBytes, totalBytes int64
 }
