@@ -132,3 +132,11 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 9m, exp_samples: []}
       - {expr: *firing, eval_time: 18m, exp_samples: [{labels: '{alertname="WqkvGrantsInconsistent"}', value: 1}]}
+
+  - name: transfers that fail beside reads that succeed
+    interval: 1m
+    input_series:
+      - {series: 'wqkv_requests_total{job="wqkv",instance="1",kind="get",status="ok"}', values: 0+48000x10}
+      - {series: 'wqkv_requests_total{job="wqkv",instance="1",kind="transfer",status="unavailable"}', values: 0+1200x10}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 10m, exp_samples: [{labels: '{alertname="WqkvRequestsFailing"}', value: 1}]}

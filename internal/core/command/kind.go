@@ -335,6 +335,16 @@ func (k Kind) ChangesAnyHistory() bool {
 	return k == ResetLinks || k == DropFile || k == SetHistory || k == SetSettings
 }
 
+// ListRequestKinds returns the kinds that a client, a tool or another shard's leader can send.
+func ListRequestKinds() (listed []Kind) {
+	for kind := range KindCount {
+		if kind.IsKnown() && !kind.IsLeaderOnly() {
+			listed = append(listed, kind)
+		}
+	}
+	return listed
+}
+
 // IsLeaderOnly reports whether only a shard's leader may propose k.
 func (k Kind) IsLeaderOnly() bool { return k.hasAny(isLeaderOnly) }
 

@@ -30,6 +30,23 @@ func sumMetric(t *testing.T, nodes []*testNode, prefix string) (sum float64) {
 	return sum
 }
 
+// deploy/alerts_test.yml shows that the alert fires on this series.
+func TestRequestMetricCountsPayments(t *testing.T) {
+	t.Parallel()
+	nodes := initCluster(t, startNodes(t, 5))
+	putKeys(t, nodes[0], 4)
+	mustCall(t, nodes[0].kv.Transfer, &wqkvv1.TransferRequest{From: "account/3", To: "account/0", Amount: 1, RequestId: newRequestID()})
+	if sum := sumMetric(t, nodes, `wqkv_requests_total{kind="transfer",status="ok"}`); sum < 1 {
+		t.Errorf("the nodes count %v applied transfers, expected at least 1", sum)
+	}
+	_, exposition := nodes[0].sendHTTP(t, "/metrics", "", nil)
+	for _, kind := range []string{"transfer", "capture", "void", "credit", "prepare", "resolve", "lookup", "list_changes", "read_feed", "create_account"} {
+		if series := `wqkv_requests_total{kind="` + kind + `",status="unavailable"}`; !strings.Contains(exposition, series) {
+			t.Errorf("/metrics lacks %s", series)
+		}
+	}
+}
+
 func TestMetricsFollowTheCluster(t *testing.T) {
 	directory := t.TempDir()
 	_, adminTLS := issueCredential(t, directory, "admin", security.RoleAdmin)

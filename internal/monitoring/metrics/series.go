@@ -10,7 +10,7 @@ import (
 
 func (s *NodeState) collectRequests(e emitter) {
 	// Zero counts are sent too: rate() misses the first increase of a series that was absent.
-	for _, kind := range []command.Kind{command.Get, command.Scan, command.Turn, command.Put, command.Delete, command.Add, command.Import} {
+	for _, kind := range command.ListRequestKinds() {
 		for status, count := range s.Measurements.RequestCounts[kind] {
 			e.emitCounter("requests_total", "Attempts answered by this node's replicas; retries and hedges count separately.",
 				count, "kind", kind.String(), "status", command.Status(status).String())
