@@ -171,6 +171,9 @@ func (p *partition) send(op *operation, conn *Connection, role attemptRole, now 
 
 // advance sends what op needs now and sets its next wake time, or ends it.
 func (p *partition) advance(op *operation, now time.Duration) {
+	if op.hasNoCaller {
+		op.deadline = p.findLatestSharerDeadline(op)
+	}
 	wakeAt := op.deadline
 	if now > op.startedAt {
 		p.getRoute(p.core.host.GetMap(), op.route.shard) // the dials of op may have caused a refresh
@@ -216,14 +219,20 @@ func (p *partition) advance(op *operation, now time.Duration) {
 
 // expire ends op for a reason of the caller's side, with the best available explanation.
 func (p *partition) expire(op *operation, reason string) {
-	if op.shared != nil {
+	hasSharers := !op.hasNoCaller && !p.isClosed && p.findLatestSharerDeadline(op) != 0
+	if op.shared != nil && !hasSharers {
 		p.leaveSharedRequest(op)
 	}
 	detail := op.message
 	if detail == "" {
 		detail = op.route.describeFailure()
 	}
-	p.fail(op, command.StatusUnavailable, cmp.Or(op.refusal, command.RefusalTimeout), fmt.Sprintf("%s (%s after %d attempts)", detail, reason, op.sendCount))
+	refusal, message := cmp.Or(op.refusal, command.RefusalTimeout), fmt.Sprintf("%s (%s after %d attempts)", detail, reason, op.sendCount)
+	if hasSharers {
+		p.detachCaller(op, command.Result{Status: command.StatusUnavailable, Refusal: refusal, Message: message})
+		return
+	}
+	p.fail(op, command.StatusUnavailable, refusal, message)
 }
 
 func (p *partition) fail(op *operation, status command.Status, refusal command.Refusal, message string) {

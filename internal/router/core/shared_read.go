@@ -47,6 +47,8 @@ type readSharing struct {
 	// shared is nil if the read has its request to itself.
 	shared   *sharedRequest
 	isSharer bool
+	// hasNoCaller marks a sender whose own call has ended. Its request continues until the last sharer's deadline.
+	hasNoCaller bool
 }
 
 // findLateKey returns nil unless the reads of key should share requests.
@@ -68,7 +70,8 @@ func (p *partition) findUnsentRead(key *lateKey) *operation {
 // shareRequest makes op, which has no attempt, wait for the unsent read of key, or become that read.
 func (p *partition) shareRequest(op *operation, key *lateKey, now time.Duration) {
 	switch unsent := p.findUnsentRead(key); {
-	case unsent == nil:
+	// The time that a request may spend in queues and on refusals is a share of its sender's timeout.
+	case unsent == nil || unsent.deadline+maxSharingDelay < op.deadline:
 		key.newest = p.buildAttemptID(op, 0)
 		op.retryAt = now + min(time.Duration(key.lateCount)*sharingDelayStep, maxSharingDelay, (op.deadline-now)/4)
 	case bytes.Equal(unsent.body, op.body):
@@ -126,7 +129,9 @@ func (p *partition) answerSharers(op *operation, source *Session, result *comman
 			if sharer.responder != nil {
 				*sharer.responder = source.id
 			}
-			p.completions = append(p.completions, completion{callback: p.releaseOperation(sharer), result: *result})
+			own := *result
+			own.Value = bytes.Clone(result.Value) // a callback may overwrite its value
+			p.completions = append(p.completions, completion{callback: p.releaseOperation(sharer), result: own})
 		}
 	}
 }
@@ -142,25 +147,29 @@ func (p *partition) failSharers(op *operation, failure *command.Result) {
 	}
 }
 
+// findLatestSharerDeadline returns 0 unless a read waits for the request of op.
+func (p *partition) findLatestSharerDeadline(op *operation) (deadline time.Duration) {
+	for _, id := range op.listSharers() {
+		if sharer := p.findOperation(id); sharer != nil {
+			deadline = max(deadline, sharer.deadline)
+		}
+	}
+	return deadline
+}
+
+// detachCaller ends the call of op with failure. Its attempts remain, since a new request would double the sharers' latency.
+func (p *partition) detachCaller(op *operation, failure command.Result) {
+	p.completions = append(p.completions, completion{callback: op.callback, result: failure})
+	op.callback, op.responder, op.hasNoCaller = func(*command.Result) {}, nil, true
+	p.active[op.activeIndex].wakeAt = 0
+}
+
 // leaveSharedRequest precedes the end of op by its own deadline or caller, which must not end the others.
-// If op is the sender, the first sharer takes its place with a new request.
 func (p *partition) leaveSharedRequest(op *operation) {
-	shared := op.shared
-	if op.shared = nil; op.isSharer {
-		if sender := p.findOperation(shared.senderID); sender != nil {
-			op.copyExplanation(sender)
-		}
-		return
+	if sender := p.findOperation(op.shared.senderID); sender != nil && op.isSharer {
+		op.copyExplanation(sender)
 	}
-	for index, id := range shared.sharerIDs {
-		if next := p.findOperation(id); next != nil {
-			next.isSharer = false
-			next.copyExplanation(op)
-			shared.senderID, shared.sharerIDs = id, shared.sharerIDs[index+1:]
-			p.active[next.activeIndex].wakeAt = 0
-			return
-		}
-	}
+	op.shared = nil
 }
 
 // copyExplanation gives op what its timeout reports of the attempts of sender.

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -174,5 +175,60 @@ func TestCloseEndsSharers(t *testing.T) {
 		if read.result == nil || read.result.Status != command.StatusUnavailable {
 			t.Errorf("a read gave %+v; expected unavailable", read.result)
 		}
+	}
+}
+
+// A caller may use its value as a buffer until its callback returns.
+func TestSharersGetValuesOfTheirOwn(t *testing.T) {
+	f := newSlowReadFixture(t, time.Second)
+	f.startSharingReads(5 * time.Second)
+	var values []string
+	for range 3 {
+		f.core.Submit(testShard, &command.Command{Kind: command.Get, Key: []byte("popular")}, Options{Timeout: time.Second + lateReadAge}, f.now, func(result *command.Result) {
+			values = append(values, string(result.Value))
+			clear(result.Value)
+		})
+	}
+	f.runFor(2 * time.Second)
+	if expected := []string{"popular", "popular", "popular"}; !slices.Equal(values, expected) {
+		t.Errorf("the reads gave %q, expected %q", values, expected)
+	}
+}
+
+func TestEndOfTheSenderDoesNotDelayItsSharers(t *testing.T) {
+	const readLatency = time.Second
+	for name, senderTimeout := range map[string]time.Duration{"timeout": readLatency / 2, "abort": 5 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			f := newSlowReadFixture(t, readLatency)
+			sender, sharers := f.startSharingReads(senderTimeout)
+			f.runFor(readLatency / 2)
+			f.core.Abort(sender.handle, "canceled")
+			f.core.Abort(sender.handle, "canceled again")
+			f.expectCurrentAnswers("popular", sharers...)
+			if latency := sharers[0].endedAt - sharers[0].startedAt; latency > readLatency+maxSharingDelay+2*TickInterval {
+				t.Errorf("a sharer took %v; expected at most %v more than %v", latency, maxSharingDelay, readLatency)
+			}
+		})
+	}
+}
+
+// A request's wait for refusals and queues is a share of its timeout.
+func TestReadSharesNoRequestWithAShorterTimeout(t *testing.T) {
+	f := newSlowReadFixture(t, time.Second)
+	_, reads := f.startSharingReads(200 * time.Millisecond)
+	if f.core.partitions[testShard].findOperation(attemptID(reads[0].handle)).isSharer {
+		t.Error("a read with a timeout of 5 s shares the request of one with 200 ms")
+	}
+}
+
+func TestSharedRequestEndsWithItsLastCaller(t *testing.T) {
+	f := newSlowReadFixture(t, 4*time.Second)
+	sender, sharers := f.startSharingReads(5 * time.Second)
+	for _, read := range append([]*testRead{sender}, sharers...) {
+		f.core.Abort(read.handle, "canceled")
+	}
+	f.runFor(2 * maxSharingDelay)
+	if f.core.partitions[testShard].findOperation(attemptID(sender.handle)) != nil {
+		t.Error("the request remains after its callers have ended")
 	}
 }
