@@ -1258,6 +1258,8 @@ type ShardStatus struct {
 	ResourceLimit string `protobuf:"bytes,30,opt,name=resource_limit,json=resourceLimit,proto3" json:"resource_limit,omitempty"`
 	// On the leader: the shard has yet to commit the settings of the leader's cluster map.
 	SettingsPending bool `protobuf:"varint,40,opt,name=settings_pending,json=settingsPending,proto3" json:"settings_pending,omitempty"`
+	// On the leader: a tail or a merge repeatedly fails to become an archive file.
+	ArchiveTaskFailing bool `protobuf:"varint,41,opt,name=archive_task_failing,json=archiveTaskFailing,proto3" json:"archive_task_failing,omitempty"`
 	// On the leader: the members that lack archive files.
 	IncompleteMembers []*IncompleteMember `protobuf:"bytes,31,rep,name=incomplete_members,json=incompleteMembers,proto3" json:"incomplete_members,omitempty"`
 	// The node has yet to find its archive files, so archive may count too many as missing.
@@ -1509,6 +1511,13 @@ func (x *ShardStatus) GetResourceLimit() string {
 func (x *ShardStatus) GetSettingsPending() bool {
 	if x != nil {
 		return x.SettingsPending
+	}
+	return false
+}
+
+func (x *ShardStatus) GetArchiveTaskFailing() bool {
+	if x != nil {
+		return x.ArchiveTaskFailing
 	}
 	return false
 }
@@ -2547,6 +2556,8 @@ type ClusterStatus struct {
 	UnavailableFiles []*UnavailableFile `protobuf:"bytes,45,rep,name=unavailable_files,json=unavailableFiles,proto3" json:"unavailable_files,omitempty"`
 	// Shards that serve, but refuse new data at a memory or disk limit.
 	ShardsRefusingData []uint32 `protobuf:"varint,46,rep,packed,name=shards_refusing_data,json=shardsRefusingData,proto3" json:"shards_refusing_data,omitempty"`
+	// Shards in which a tail or a merge repeatedly fails to become an archive file.
+	ShardsFailingArchiveTasks []uint32 `protobuf:"varint,60,rep,packed,name=shards_failing_archive_tasks,json=shardsFailingArchiveTasks,proto3" json:"shards_failing_archive_tasks,omitempty"`
 	// By zone name. Empty if every shard that leads a quorum survives the loss of any one zone.
 	CriticalZones []*CriticalZone `protobuf:"bytes,47,rep,name=critical_zones,json=criticalZones,proto3" json:"critical_zones,omitempty"`
 	// False from a node of protocol version 5, whose critical_zones is always empty.
@@ -2777,6 +2788,13 @@ func (x *ClusterStatus) GetUnavailableFiles() []*UnavailableFile {
 func (x *ClusterStatus) GetShardsRefusingData() []uint32 {
 	if x != nil {
 		return x.ShardsRefusingData
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetShardsFailingArchiveTasks() []uint32 {
+	if x != nil {
+		return x.ShardsFailingArchiveTasks
 	}
 	return nil
 }
@@ -4516,7 +4534,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"2\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05votes\x18\x02 \x01(\rR\x05votes\"\xb4\t\n" +
+	"\x05votes\x18\x02 \x01(\rR\x05votes\"\xe6\t\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -4554,7 +4572,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\aarchive\x18\x1c \x01(\v2\x16.wqkv.v1.ArchiveStatusR\aarchive\x120\n" +
 	"\x14lacks_archive_copies\x18\x1d \x01(\bR\x12lacksArchiveCopies\x12%\n" +
 	"\x0eresource_limit\x18\x1e \x01(\tR\rresourceLimit\x12)\n" +
-	"\x10settings_pending\x18( \x01(\bR\x0fsettingsPending\x12H\n" +
+	"\x10settings_pending\x18( \x01(\bR\x0fsettingsPending\x120\n" +
+	"\x14archive_task_failing\x18) \x01(\bR\x12archiveTaskFailing\x12H\n" +
 	"\x12incomplete_members\x18\x1f \x03(\v2\x19.wqkv.v1.IncompleteMemberR\x11incompleteMembers\x12'\n" +
 	"\x0flisting_archive\x18  \x01(\bR\x0elistingArchive\"\xff\x01\n" +
 	"\n" +
@@ -4661,7 +4680,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x05reach\x18+ \x01(\tR\x05reach\x12#\n" +
 	"\runheard_peers\x18, \x03(\tR\funheardPeers\x12\x1d\n" +
 	"\n" +
-	"is_drained\x18- \x01(\bR\tisDrained\"\xf4\v\n" +
+	"is_drained\x18- \x01(\bR\tisDrained\"\xb5\f\n" +
 	"\rClusterStatus\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x1d\n" +
 	"\n" +
@@ -4693,7 +4712,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\aarchive\x18+ \x01(\v2\x16.wqkv.v1.ArchiveStatusR\aarchive\x122\n" +
 	"\x15shards_lacking_copies\x18, \x03(\rR\x13shardsLackingCopies\x12E\n" +
 	"\x11unavailable_files\x18- \x03(\v2\x18.wqkv.v1.UnavailableFileR\x10unavailableFiles\x120\n" +
-	"\x14shards_refusing_data\x18. \x03(\rR\x12shardsRefusingData\x12<\n" +
+	"\x14shards_refusing_data\x18. \x03(\rR\x12shardsRefusingData\x12?\n" +
+	"\x1cshards_failing_archive_tasks\x18< \x03(\rR\x19shardsFailingArchiveTasks\x12<\n" +
 	"\x0ecritical_zones\x18/ \x03(\v2\x15.wqkv.v1.CriticalZoneR\rcriticalZones\x12,\n" +
 	"\x12has_critical_zones\x180 \x01(\bR\x10hasCriticalZones\x122\n" +
 	"\n" +

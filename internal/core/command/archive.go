@@ -36,6 +36,36 @@ func decodeFreeze(value []byte) (FreezeArguments, error) {
 	return arguments, reader.Finish()
 }
 
+// SplitFrozenTailArguments are those of a SplitFrozenTail.
+type SplitFrozenTailArguments struct {
+	Series archive.Kind
+	// Tail is the number of the frozen tail.
+	Tail uint64
+	// MaxBytes is about the size of the records that stay frozen.
+	MaxBytes int64
+}
+
+// BuildCommand returns the command that carries a.
+func (a SplitFrozenTailArguments) BuildCommand() Command {
+	value := binary.AppendUvarint([]byte{byte(a.Series)}, a.Tail)
+	return Command{Kind: SplitFrozenTail, Value: binary.AppendUvarint(value, uint64(min(a.MaxBytes, archive.MaxFileBytes)))}
+}
+
+// GetSplitFrozenTail returns the arguments of a SplitFrozenTail, and zeros for another kind.
+func (c *Command) GetSplitFrozenTail() SplitFrozenTailArguments {
+	return getArguments(c, SplitFrozenTail, decodeSplitFrozenTail)
+}
+
+func decodeSplitFrozenTail(value []byte) (SplitFrozenTailArguments, error) {
+	reader := codec.NewReader(value)
+	arguments := SplitFrozenTailArguments{
+		Series:   archive.Kind(reader.Count(int(archive.KindCount) - 1)),
+		Tail:     reader.Uvarint(),
+		MaxBytes: int64(reader.Count(archive.MaxFileBytes)),
+	}
+	return arguments, reader.Finish()
+}
+
 // AddFileArguments are those of an AddFile.
 type AddFileArguments struct {
 	// File has the frozen tail, or is the next step of a merge. A write quorum must have flushed it.

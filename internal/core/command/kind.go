@@ -103,6 +103,8 @@ const (
 	SetSettings Kind = 152
 	// ClosePeriod keeps later changes from being dated before the end of a statement's period.
 	ClosePeriod Kind = 153
+	// SplitFrozenTail returns the newer records of a frozen tail that is too large for a file to the tail.
+	SplitFrozenTail Kind = 154
 )
 
 // kindProperties is a set of the facts that the methods of Kind report.
@@ -263,6 +265,10 @@ var kinds = [...]kindInfo{
 	ClosePeriod: {
 		name: "close_period", properties: isLeaderOnly | preservesSnapshot, minVersion: protocol.Version6,
 		decode: adaptDecoder(decodeClosePeriod),
+	},
+	SplitFrozenTail: {
+		name: "split_frozen_tail", properties: isLeaderOnly | preservesSnapshot, minVersion: protocol.Version6,
+		decode: adaptDecoder(decodeSplitFrozenTail),
 	},
 }
 

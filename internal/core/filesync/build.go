@@ -46,7 +46,9 @@ func (s *Shard) startBuilds() {
 			continue
 		}
 		plan, ok := s.prepareBuild(s.offer.tasks[lane].extent)
-		if !ok && s.state.AppliedIndex < s.offer.index || s.node.building[lane] >= maxBuilds[getStage(lane)] {
+		// The leader offers an oversized tail only after its split.
+		mayBeBehind := !ok || getStage(lane) == tailStage && s.state.isFrozenOversized(getKind(lane))
+		if mayBeBehind && s.state.AppliedIndex < s.offer.index || s.node.building[lane] >= maxBuilds[getStage(lane)] {
 			s.hasWork = true
 			continue
 		}
@@ -162,10 +164,15 @@ func (s *Shard) startBuild(lane int, plan buildPlan) {
 		}
 	}
 	shard := s.replica.GetShard()
+	extent := s.offer.tasks[lane].extent
+	var job *Job
 	run := func(disk archive.Disk) {
 		result = plan.run(func(name archive.Name) io.ReaderAt { return disk.GetData(archive.Key{Shard: shard, Name: name}) })
+		if result.err != nil {
+			job.Err = fmt.Errorf("build the file of tails %d to %d: %w", extent.Tails.First, extent.Tails.Last, result.err)
+		}
 	}
-	s.startJob(JobBuild, run, func() {
+	job = s.buildJob(JobBuild, run, func() {
 		if damage, ok := errors.AsType[*archive.DamageError](result.err); ok {
 			s.NoteDamage(damage.Name)
 		}
@@ -177,6 +184,7 @@ func (s *Shard) startBuild(lane int, plan buildPlan) {
 		s.assignFile(lane, new(result.descriptor))
 		s.saveFile(s.assignments[lane].file, result.content, finish)
 	})
+	s.node.host.StartArchiveJob(job)
 }
 
 func (s *Shard) saveFile(saved *file, content []byte, finish func(hasFailed bool)) {

@@ -27,8 +27,8 @@ type coordinator struct {
 	lanes        [laneCount]lane
 	// lastTaskID also rotates the builders.
 	lastTaskID uint64
-	// freezeIndexes has that of each kind's unapplied Freeze, or 0.
-	freezeIndexes [archive.KindCount]uint64
+	// freezeIndexes has that of each kind's unapplied Freeze or split, or 0. splitTails has the number of the last split tail.
+	freezeIndexes, splitTails [archive.KindCount]uint64
 	// awaitedIndex is the lowest of them and of the lanes' AddFiles, or noIndex.
 	awaitedIndex uint64
 	// isMergeSettled means that the kind's policy has no step for its present catalog.

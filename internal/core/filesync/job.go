@@ -32,6 +32,8 @@ type Job struct {
 	// Finish is called by the engine, after Run. The engine then flushes Shard.
 	Finish func()
 	Shard  quorum.ShardID
+	// Err is set by the Run of a failed JobBuild, for the driver's log. The disk reports the failures of the other kinds.
+	Err error
 }
 
 // Fetch copies a file, or only its filter, from a peer's disk.

@@ -44,6 +44,10 @@ func (s *State) getSeries(kind archive.Kind) series {
 
 func (s *State) getTails(kind archive.Kind) tails { return s.getSeries(kind).getTails() }
 
+func (s *State) isFrozenOversized(kind archive.Kind) bool {
+	return s.getTails(kind).frozenBytes > s.MaxFrozenBytes
+}
+
 // sumTailBytes omits the frozen tails.
 func (s *State) sumTailBytes() int64 { return s.TailBytes + s.History.TailBytes }
 

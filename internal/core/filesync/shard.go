@@ -22,9 +22,11 @@ const (
 
 // Store is the replicated state whose files a Shard keeps.
 type Store interface {
-	// CanPropose reports whether the leader may log one of the two entries below. They return its index.
+	// CanPropose reports whether the leader may log one of the entries below. They return its index.
 	CanPropose() bool
 	ProposeFreeze(kind archive.Kind, tail uint64, drainBytes int64) uint64
+	// ProposeSplit returns the excess of a frozen tail to the tail, if the shard's protocol version has that entry.
+	ProposeSplit(kind archive.Kind, tail uint64) (index uint64, isProposed bool)
 	ProposeAddFile(file archive.Descriptor) uint64
 }
 
@@ -33,6 +35,8 @@ type State struct {
 	outcome.ArchiveStatus
 	History      HistoryStatus
 	AppliedIndex uint64
+	// MaxFrozenBytes bounds a frozen tail that is built without a split.
+	MaxFrozenBytes int64
 	// PinnedCatalogs are those of backups in progress.
 	PinnedCatalogs []historyfile.Catalogs
 }
@@ -215,10 +219,14 @@ func (s *Shard) send(to quorum.NodeID, message replica.Message) {
 }
 
 func (s *Shard) startJob(kind JobKind, run func(archive.Disk), finish func()) {
-	s.node.host.StartArchiveJob(&Job{Kind: kind, Shard: s.replica.GetShard(), Run: run, Finish: func() {
+	s.node.host.StartArchiveJob(s.buildJob(kind, run, finish))
+}
+
+func (s *Shard) buildJob(kind JobKind, run func(archive.Disk), finish func()) *Job {
+	return &Job{Kind: kind, Shard: s.replica.GetShard(), Run: run, Finish: func() {
 		s.hasInput = true
 		finish()
-	}})
+	}}
 }
 
 func (s *Shard) getKey(name archive.Name) archive.Key {

@@ -25,6 +25,8 @@ type Status struct {
 	UnavailableFiles []*archive.Descriptor
 	// LacksCopies is true on a leader unless a write quorum has all files, and so has each working member that should.
 	LacksCopies bool
+	// HasFailingTask is true on a leader while a tail or a merge repeatedly fails to become a file.
+	HasFailingTask bool
 	// IncompleteMembers are, on a leader, the members that are not known to have the archive.
 	IncompleteMembers []IncompleteMember
 	// IsListing means that the node has yet to find its files, so that MissingCount may be too high.
@@ -69,6 +71,7 @@ func (s *Shard) GetStatus() Status {
 		// A leader without a coordinator has heard from no member.
 		status.IncompleteMembers = cmp.Or(s.coordinator, &coordinator{shard: s}).listIncompleteMembers()
 	}
+	status.HasFailingTask = s.replica.IsLeader() && s.coordinator != nil && s.coordinator.isFailing()
 	return status
 }
 

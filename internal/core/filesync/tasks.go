@@ -25,6 +25,8 @@ var stageLimits = [stageCount]struct {
 
 const (
 	maxDoublings = 4
+	// minReportedFailures in a row are shown to operators. A single one follows any restart of a builder.
+	minReportedFailures = 2
 	// taskRetryDelay follows the second failure in a row, and doubles with each further one.
 	taskRetryDelay = 100 * time.Millisecond
 	// ownCopyTimeout bounds how long an AddFile waits for the leader's own copy, with which its checks get the filter.
@@ -111,11 +113,40 @@ func (c *coordinator) freezeTail(kind archive.Kind) {
 	}
 	c.freezeIndexes[kind] = 0
 	current := s.state.getTails(kind)
+	if c.needsSplit(kind) {
+		c.splitFrozenTail(kind)
+		return
+	}
 	isRequested := s.node.options.TailBytes > 0 && current.tailBytes > 0 &&
 		slices.ContainsFunc(c.members, func(member memberState) bool { return member.report.freezeTails[kind] == current.nextNumber })
 	if !current.hasFrozen && (s.isTailFull(kind) || isRequested) && s.store.CanPropose() {
 		c.freezeIndexes[kind] = s.store.ProposeFreeze(kind, current.nextNumber, s.node.options.TailBytes)
 	}
+}
+
+// needsSplit is false after this leader's split, which leaves a frozen tail oversized only if it is one record or one hash.
+func (c *coordinator) needsSplit(kind archive.Kind) bool {
+	state := &c.shard.state
+	return state.isFrozenOversized(kind) && c.splitTails[kind] != state.getTails(kind).frozenExtent.Tails.Last
+}
+
+func (c *coordinator) splitFrozenTail(kind archive.Kind) {
+	s := c.shard
+	s.hasWork = true
+	if !s.store.CanPropose() {
+		return
+	}
+	tail := s.state.getTails(kind).frozenExtent.Tails.Last
+	if index, ok := s.store.ProposeSplit(kind, tail); ok {
+		c.freezeIndexes[kind] = index
+		c.splitTails[kind] = tail
+	}
+}
+
+// isFailing reports that a tail or a merge has not become a file in several attempts, or is too large for one.
+func (c *coordinator) isFailing() bool {
+	return slices.ContainsFunc(c.lanes[:], func(current lane) bool { return current.failureCount >= minReportedFailures }) ||
+		c.needsSplit(archive.OutcomeKind) || c.needsSplit(archive.HistoryKind)
 }
 
 func (c *coordinator) startTask(laneIndex int) {
@@ -125,6 +156,9 @@ func (c *coordinator) startTask(laneIndex int) {
 		return
 	}
 	extent, ok := c.planExtent(laneIndex)
+	if !ok {
+		current.failureCount = 0 // a drop or an expiry has removed the input of the failed tasks
+	}
 	if !ok || !s.replica.CanPropose() {
 		return
 	}
@@ -150,7 +184,7 @@ func (c *coordinator) planExtent(laneIndex int) (extent archive.Extent, ok bool)
 	switch {
 	case getStage(laneIndex) == tailStage:
 		current := s.state.getTails(kind)
-		return current.frozenExtent, current.hasFrozen
+		return current.frozenExtent, current.hasFrozen && c.freezeIndexes[kind] == 0 && !c.needsSplit(kind)
 	case c.isMergeSettled[kind]:
 		return archive.Extent{}, false
 	}

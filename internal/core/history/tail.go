@@ -230,24 +230,31 @@ func (t *tail) visitKey(key []byte, beforePosition uint64, visit func(historyfil
 
 // dropThrough removes the records up to position, which must be within t, and returns the latest of their times.
 func (t *tail) dropThrough(position uint64) (maxTimeMs int64) {
-	kept := newTail(t.findPoint(position))
+	dropped, kept := t.splitAfter(position)
+	*t = kept
+	return dropped.findMaxTimeMs()
+}
+
+// splitAfter returns the records up to position, which must be within t, and the later ones. It copies at most one chunk.
+func (t *tail) splitAfter(position uint64) (earlier, later tail) {
+	earlier = newTail(t.getStart())
+	later = newTail(t.findPoint(position))
 	for index := range t.countChunks() {
 		current := t.getChunk(index)
 		switch {
 		case current.end.Position <= position:
-			maxTimeMs = max(maxTimeMs, current.maxTimeMs)
+			earlier.addChunk(*current)
 		case current.start.Position >= position:
-			kept.addChunk(*current)
+			later.addChunk(*current)
 		default:
 			offset := current.slots[position-current.start.Position].getOffset()
 			before, _ := decodeChunk(current.start, current.data[:offset])
 			after, _ := decodeChunk(before.end, current.data[offset:])
-			maxTimeMs = max(maxTimeMs, before.maxTimeMs)
-			kept.addChunk(after)
+			earlier.addChunk(before)
+			later.addChunk(after)
 		}
 	}
-	*t = kept
-	return maxTimeMs
+	return earlier, later
 }
 
 // FrozenTail has the records that the next history file will have. It is immutable, and any goroutine may use it.

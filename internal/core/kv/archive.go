@@ -17,6 +17,10 @@ func (s *Store) applyArchiveStep(request *command.Command, result *command.Resul
 		return
 	case request.Kind == command.Freeze:
 		hasEffect = s.outcomes.ApplyFreeze(request.GetFreeze())
+	case request.GetSplitFrozenTail().Series == archive.HistoryKind:
+		hasEffect = s.history.ApplySplitFrozenTail(request.GetSplitFrozenTail())
+	case request.Kind == command.SplitFrozenTail:
+		hasEffect = s.outcomes.ApplySplitFrozenTail(request.GetSplitFrozenTail())
 	case request.GetAddFile().File.Kind == archive.HistoryKind:
 		hasEffect = s.history.ApplyAddFile(request.GetAddFile().File)
 	case request.Kind == command.AddFile:

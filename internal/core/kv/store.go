@@ -123,7 +123,7 @@ func (s *Store) applyEntry(index uint64, logged *entry, result *command.Result) 
 		s.history.ApplyClosePeriod(request.GetClosePeriod())
 	case request.Kind == command.Stamp:
 		s.payments.ApplyStamp(request.GetStamp().UnixMs)
-	case request.Kind == command.Freeze || request.Kind == command.AddFile || request.Kind == command.DropFile,
+	case request.Kind == command.Freeze || request.Kind == command.SplitFrozenTail || request.Kind == command.AddFile || request.Kind == command.DropFile,
 		request.Kind == command.SetHistory || request.Kind == command.FreezeHistory || request.Kind == command.SetSettings:
 		s.applyArchiveStep(request, result)
 	case request.Import.BackupID != s.restore.getActiveID():

@@ -235,7 +235,11 @@ func (s *Shard) CompleteCredit(result CreditResult) {
 	}
 }
 
+// proposeRefund leaves refused to a later tick while a tail has used its reserve.
 func (s *Shard) proposeRefund(refused *delivery) {
+	if !s.hasTailReserve(refused.From) {
+		return
+	}
 	refund := command.RefundArguments{
 		Delivery: command.Delivery{
 			Peer: refused.Destination, Sequence: refused.Sequence, Reason: refused.refusal, IsUnanswered: len(refused.waiters) == 0,

@@ -26,10 +26,19 @@ func (s *Shard) observeFiles() {
 			History:        filesync.HistoryStatus{Catalog: *changes.GetCatalog(), Frozen: changes.GetFrozenTail(), TailBytes: changes.GetTailBytes()},
 			ArchiveStatus:  store.GetOutcomes().GetArchiveStatus(),
 			AppliedIndex:   s.GetAppliedIndex(),
+			MaxFrozenBytes: s.getMaxFrozenBytes(),
 			PinnedCatalogs: store.ListPinnedCatalogs(s.env.Now),
 		})
 		s.env.Lookups.SetCatalog(s.GetShard(), store.GetOutcomes().GetCatalog())
 	}
+}
+
+// getMaxFrozenBytes is that of filesync.State. Below protocol version 6 no entry splits a frozen tail, so any that may fit a file is built.
+func (s *Shard) getMaxFrozenBytes() int64 {
+	if s.getVersion() < protocol.Version6 {
+		return archive.MaxFileBytes
+	}
+	return min(s.env.MaxTailBytes*3/2, archive.MaxFileBytes/2)
 }
 
 // fileStore implements filesync.Store without adding its methods to the Shard's API.
@@ -46,6 +55,15 @@ func (f *fileStore) ProposeFreeze(kind archive.Kind, tail uint64, drainBytes int
 	}
 	freeze := command.FreezeArguments{Tail: tail, UnixMs: f.env.Host.ReadWallTime().LatestMs, DrainBytes: drainBytes}
 	return f.replica.Propose(new(freeze.BuildCommand()).AppendTo(nil))
+}
+
+func (f *fileStore) ProposeSplit(kind archive.Kind, tail uint64) (index uint64, isProposed bool) {
+	s := (*Shard)(f)
+	if s.getVersion() < protocol.Version6 {
+		return 0, false
+	}
+	split := command.SplitFrozenTailArguments{Series: kind, Tail: tail, MaxBytes: s.getMaxFrozenBytes() * 2 / 3}
+	return f.replica.Propose(new(split.BuildCommand()).AppendTo(nil)), true
 }
 
 func (f *fileStore) ProposeAddFile(file archive.Descriptor) uint64 {

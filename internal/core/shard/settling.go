@@ -1,7 +1,7 @@
 package shard
 
-// A leader refuses new writes at a limit, and new transfers to a stalled destination. It admits every command that
-// frees space or settles a recorded write: a refusal would otherwise keep a caller from learning an outcome.
+// A leader refuses new writes at a limit, and new transfers to a stalled destination. Within tail_reserve.go, it admits every
+// command that frees space or settles a recorded write: a refusal would otherwise keep a caller from learning an outcome.
 // That record may be in the archive, so these functions take a write with its check.
 
 import (
@@ -20,6 +20,8 @@ func (s *Shard) refuseNewWrite(admitted request, body []byte) bool {
 	case s.isRefusedBySettings(body):
 	case !s.hasRoom() && s.needsRoom(body):
 		s.env.result = s.buildLimitRefusal()
+	case s.exceedsTailReserve(body):
+		s.env.result = s.buildReserveRefusal()
 	case command.PeekKind(body) == command.Transfer && s.findStalledDestination(body) != 0:
 		const format = "shard %d, which has the key `to`, is not answering, so this attempt did not debit `from`"
 		message := fmt.Sprintf(format, s.findStalledDestination(body))

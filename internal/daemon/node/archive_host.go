@@ -40,6 +40,7 @@ type archiveHost struct {
 	savingBytes atomic.Int64
 	// repairCount counts the damaged or removed files that a fetch has replaced.
 	repairCount                         atomic.Uint64
+	failedJobCount                      atomic.Uint64
 	errors, damageReports, failedCopies logLimiter
 }
 
@@ -70,11 +71,15 @@ func (n *Node) GetArchiveData(shard quorum.ShardID, name archive.Name) io.Reader
 // CountArchiveRepairs returns how many damaged or removed archive files the node has replaced since its start.
 func (n *Node) CountArchiveRepairs() uint64 { return n.archive.repairCount.Load() }
 
+// CountFailedArchiveJobs returns how many builds, saves and deletions of archive files have failed since the node's start.
+func (n *Node) CountFailedArchiveJobs() uint64 { return n.archive.failedJobCount.Load() }
+
 // StartArchiveJob implements engine.Host. The engine bounds the jobs of each kind, so none waits for another.
 func (l *eventLoop) StartArchiveJob(job *filesync.Job) {
 	n := l.node
 	n.startTask(func() {
 		job.Run(n.archive.disk)
+		n.reportFailedJob("cannot build an archive file", job.Err, "shard", job.Shard)
 		n.inbox.pushCall(func(e *engine.Engine) { e.CompleteArchiveJob(job) })
 	})
 }
@@ -134,8 +139,17 @@ func (d delayedData) ReadAt(dst []byte, offset int64) (int, error) {
 }
 
 func (n *Node) logArchiveError(message string, key archive.Key, err error) {
-	if err != nil && n.ctx.Err() == nil && n.archive.errors.allowEntry() {
-		n.logger.Warn(message, "shard", key.Shard, "file", key.Name.String(), "error", err)
+	n.reportFailedJob(message, err, "shard", key.Shard, "file", key.Name.String())
+}
+
+// reportFailedJob counts and logs err, unless it is nil.
+func (n *Node) reportFailedJob(message string, err error, attributes ...any) {
+	if err == nil || n.ctx.Err() != nil {
+		return
+	}
+	n.archive.failedJobCount.Add(1)
+	if n.archive.errors.allowEntry() {
+		n.logger.Warn(message, append(attributes, "error", err)...)
 	}
 }
 

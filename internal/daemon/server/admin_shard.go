@@ -67,7 +67,7 @@ func (s *server) convertShardStatus(status engine.ShardStatus) *wqkvv1.ShardStat
 		Members: s.convertMembers(status.Table), PreviousMembers: s.convertMembers(status.PreviousTable),
 		Restoring: status.Store.IsRestoring, LeadsQuorum: status.Serving, PreviousWriteThreshold: uint32(status.PreviousTable.WriteThreshold),
 		Archive: convertArchiveStatus(&status.Archive), LacksArchiveCopies: status.Archive.LacksCopies, ResourceLimit: status.ResourceLimit,
-		SettingsPending:   status.HasPendingSettings,
+		SettingsPending: status.HasPendingSettings, ArchiveTaskFailing: status.Archive.HasFailingTask,
 		IncompleteMembers: s.convertIncompleteMembers(status.Archive.IncompleteMembers), ListingArchive: status.Archive.IsListing,
 	}
 	if stats := status.Store.Payments; stats != (kv.PaymentStats{}) {

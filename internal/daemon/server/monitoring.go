@@ -30,6 +30,7 @@ func (s *server) readMetricsState(ctx context.Context) (state *metrics.NodeState
 	state.FreeDiskBytes, state.HasFlushMarker = s.node.GetFreeDiskBytes(), s.node.HasFlushMarker()
 	state.MemoryLimitBytes, state.MinFreeDiskBytes = s.node.GetResourceLimits()
 	state.ArchiveRepairCount = s.node.CountArchiveRepairs()
+	state.FailedArchiveJobCount = s.node.CountFailedArchiveJobs()
 	if state.Forecast, err = s.node.GetDiskForecast(ctx); err != nil {
 		return nil, err
 	}

@@ -50,6 +50,9 @@ func addShardArchive(summary *wqkvv1.ClusterStatus, shard *wqkvv1.ShardStatus) {
 	if shard.LacksArchiveCopies {
 		summary.ShardsLackingCopies = append(summary.ShardsLackingCopies, shard.Shard)
 	}
+	if shard.ArchiveTaskFailing {
+		summary.ShardsFailingArchiveTasks = append(summary.ShardsFailingArchiveTasks, shard.Shard)
+	}
 	if shard.ResourceLimit != "" {
 		summary.ShardsRefusingData = append(summary.ShardsRefusingData, shard.Shard)
 	}
@@ -153,6 +156,10 @@ func ListStorageWarnings(status *wqkvv1.ClusterStatus) (warnings []string) {
 	}
 	if len(status.ShardsRefusingData) > 0 {
 		warnings = append(warnings, fmt.Sprintf("Shards that refuse new data at a memory or disk limit: %s.", FormatShardList(status.ShardsRefusingData)))
+	}
+	if len(status.ShardsFailingArchiveTasks) > 0 {
+		warnings = append(warnings, fmt.Sprintf("Shards that repeatedly fail to write an archive file: %s. Their members log the cause.",
+			FormatShardList(status.ShardsFailingArchiveTasks)))
 	}
 	if len(status.ShardsLackingCopies) > 0 {
 		warnings = append(warnings, fmt.Sprintf("Shards with too few copies of an archive file: %s.", FormatShardList(status.ShardsLackingCopies)))

@@ -26,6 +26,7 @@ func (s *NodeState) collectArchive(e emitter) {
 	e.emitGauge("archive_missing_bytes", "Size of the archive files of which this node has no intact copy yet.", float64(total.MissingBytes))
 	e.emitGauge("archive_unavailable_files", "Missing files that no node within reach could provide; at most 100 per replica.", unavailableCount)
 	e.emitCounter("archive_repairs_total", "Damaged or removed archive files that this node has replaced from peers.", s.ArchiveRepairCount)
+	e.emitCounter("archive_failed_jobs_total", "Builds, saves and deletions of archive files that have failed on this node.", s.FailedArchiveJobCount)
 	e.emitGauge("archive_tail_bytes", "Outcomes and changes in memory that are not in an archive file yet.", float64(total.TailBytes))
 	e.emitGauge("shards_lacking_copies", "Shards that this node leads with an archive file on fewer replicas than it should be.", lackingCount)
 	e.emitGauge("shards_refusing_data", "Shards that this node leads and that refuse new data at a memory or disk limit.", refusingCount)

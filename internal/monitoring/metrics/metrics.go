@@ -33,19 +33,20 @@ type NodeState struct {
 	ShardCount        int
 	BelowMarginCount  int
 	// CriticalZoneCounts has, for the zone of each peer, the led shards that its loss would stop.
-	CriticalZoneCounts  map[string]int
-	MemoryLimitBytes    int64
-	FreeDiskBytes       int64
-	Forecast            node.DiskForecast
-	ArchiveRepairCount  uint64
-	HasFlushMarker      bool
-	MinFreeDiskBytes    int64
-	IsReady             bool
-	Buffers             bufferlimit.Stats
-	DroppedLogLineCount uint64
-	CertificateNotAfter time.Time                 // zero without TLS
-	Connections         *security.ConnectionStats // nil without TLS
-	Grants              grant.Stats
+	CriticalZoneCounts    map[string]int
+	MemoryLimitBytes      int64
+	FreeDiskBytes         int64
+	Forecast              node.DiskForecast
+	ArchiveRepairCount    uint64
+	FailedArchiveJobCount uint64
+	HasFlushMarker        bool
+	MinFreeDiskBytes      int64
+	IsReady               bool
+	Buffers               bufferlimit.Stats
+	DroppedLogLineCount   uint64
+	CertificateNotAfter   time.Time                 // zero without TLS
+	Connections           *security.ConnectionStats // nil without TLS
+	Grants                grant.Stats
 
 	BinaryVersion string
 	// ProtocolVersion is the cluster's, and MaxProtocolVersion the node's.

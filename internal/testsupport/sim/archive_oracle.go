@@ -23,7 +23,7 @@ import (
 
 const archiveDirectory = "/data/archive"
 
-var archiveSteps = []command.Kind{command.Freeze, command.FreezeHistory, command.AddFile, command.DropFile, command.SetHistory, command.SetSettings}
+var archiveSteps = []command.Kind{command.Freeze, command.FreezeHistory, command.AddFile, command.DropFile, command.SetHistory, command.SetSettings, command.SplitFrozenTail}
 
 // archiveFile is a file that some node has saved.
 type archiveFile struct {

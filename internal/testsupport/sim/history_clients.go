@@ -83,7 +83,9 @@ func (c *cluster) scheduleStatement() {
 		if c.clusterMap.HistoryRetention != c.historyRetention {
 			c.setHistoryRetention(c.historyRetention)
 		} else if target.resolvesWrites() {
-			c.listPeriod(target)
+			for range 4 {
+				c.schedule(c.drawDuration(statementInterval), func() { c.listPeriod(target) })
+			}
 			c.readStatement(c.newListing(target, pick(c.random, 1, 3, 20, 1000)))
 		}
 		c.scheduleStatement()

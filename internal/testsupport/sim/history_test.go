@@ -37,3 +37,14 @@ func TestHistoryIsTurnedOffAndOnUnderLoad(t *testing.T) {
 func TestListedPeriodsGetNoFurtherChange(t *testing.T) {
 	runHistorySeeds(t, longHistoryRetention, []string{"slow sender", "late flushes", "partition"}, "history: period")
 }
+
+func TestTailsThatWaitForFilesStayBoundedAndAreSplit(t *testing.T) {
+	runArchiveSeeds(t, []string{"fetches refused", "saves refused", "crash of one node"}, func(s *scenario) {
+		s.historyRetention = longHistoryRetention
+		s.settings.HistoryRetention = longHistoryRetention
+		s.options.MaxTailBytes = 256
+		s.options.Archive.TailBytes = 64
+		s.options.Archive.HistoryTailFactor = 1
+		s.variesArchiveOptions = false
+	}, "archive: split_frozen_tail")
+}

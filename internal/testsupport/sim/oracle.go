@@ -192,6 +192,7 @@ func (o *shardOracle) applyCommand(entry *logEntry) {
 	requireNoError("decode a committed command", request.Decode(entry.payload))
 	index := entry.position.Index
 	o.checkVersion(&request, index)
+	o.checkTailBounds(&request)
 	o.store.Apply(index, entry.payload, command.HashKey(request.Key), &result)
 	entry.digest = computeDigest(o.store.OpenView())
 	if slices.Contains(archiveSteps, request.Kind) {
