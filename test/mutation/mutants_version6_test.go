@@ -12,5 +12,10 @@ func init() {
 			original: "if s.legacy != nil { // a second", replacement: "if true { // a second",
 			testPackage: "core/kv", testName: "TestLogsOfVersion5ReplayAsReleased",
 		},
+		{
+			name: "tail_slot_is_low_bits_of_hash", file: "core/outcome/tail.go",
+			original: "bits.Mul64(hash*goldenRatio, ", replacement: "bits.Mul64(hash<<bits.LeadingZeros(uint(len(t.slots)-1)), ",
+			testPackage: "core/outcome", testName: "TestTailProbesFewSlotsForRelatedHashes",
+		},
 	}...)
 }

@@ -50,7 +50,7 @@ func (s *State) PrefetchOutcome(digest *Digest) {
 
 func (t *tail) prefetchSlot(hash uint64) {
 	if len(t.slots) > 0 {
-		prefetch.Value(&t.slots[hash&uint64(len(t.slots)-1)])
+		prefetch.Value(&t.slots[t.findFirstSlot(hash)])
 	}
 }
 

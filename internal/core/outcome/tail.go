@@ -9,6 +9,7 @@ package outcome
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
 	"unsafe"
 
@@ -110,7 +111,7 @@ func (l recordLog) getRecord(offset uint64) archive.Record {
 // tail is empty as its zero value.
 type tail struct {
 	log recordLog
-	// slots has one entry for each record, by linear probing from the low bits of its hash. Its size is a power of
+	// slots has one entry for each record, by linear probing from findFirstSlot. Its size is a power of
 	// two, and at most three quarters are used. It is not part of a view.
 	slots                                 []uint64
 	recordCount, dataBytes, capacityBytes int64
@@ -161,9 +162,17 @@ func (t *tail) growIndex() {
 	}
 }
 
+// findFirstSlot depends on all bits of hash. The records of an earlier table arrive grouped by their low bits, and those
+// of a file by their high bits. Either part alone would put them into one run of slots, whose probing is quadratic.
+func (t *tail) findFirstSlot(hash uint64) uint64 {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	index, _ := bits.Mul64(hash*goldenRatio, uint64(len(t.slots)))
+	return index
+}
+
 func (t *tail) insertSlot(hash, offset uint64) {
 	mask := uint64(len(t.slots) - 1)
-	index := hash & mask
+	index := t.findFirstSlot(hash)
 	for t.slots[index] != 0 {
 		index = (index + 1) & mask
 	}
@@ -176,7 +185,7 @@ func (t *tail) visitRecords(hash uint64, visit func(archive.Record)) {
 		return
 	}
 	mask := uint64(len(t.slots) - 1)
-	for index := hash & mask; t.slots[index] != 0; index = (index + 1) & mask {
+	for index := t.findFirstSlot(hash); t.slots[index] != 0; index = (index + 1) & mask {
 		if (t.slots[index]^hash)&^offsetMask != 0 {
 			continue
 		}
