@@ -116,7 +116,7 @@ func (c *testCluster) formatAnswer(call callFunc, method, body string) (answer s
 	return answer
 }
 
-func TestVersion4RefusesLegsAndAcceptsAnExplicitMinimum(t *testing.T) {
+func TestVersion5RefusesLegsAndAcceptsAnExplicitMinimum(t *testing.T) {
 	c := startReleasedCluster(t, 5, 5)
 	for _, key := range []string{"a", "b", "c"} {
 		requireNoError(t, c.runCommand("put", key, "10"))

@@ -29,7 +29,6 @@ func TestClusterFollowsNodesToNewAddresses(t *testing.T) {
 	data, staleClient := dataSet{"key", 64, 20}, c.openClient()
 	// The load keeps opening clients, and one without a cluster ID refuses the former addresses.
 	c.Endpoints = c.Endpoints[3:]
-	c.acceptReleasedAPI()
 	load := c.startReleasedLoad("released", c.Endpoints)
 	for index, test := range []struct {
 		host         string

@@ -73,7 +73,6 @@ func TestNodeAddAdmitsClusterOfCopies(t *testing.T) {
 	c.verifyData(data)
 }
 
-// A node of the earlier release only registers a new node, and leaves the rest to the peers' dials.
 func TestNodeCommandsAdmitThroughReleasedNodes(t *testing.T) {
 	c := startReleasedCluster(t, 5, 5)
 	data := dataSet{"key", 20, 20}
@@ -88,7 +87,7 @@ func TestNodeCommandsAdmitThroughReleasedNodes(t *testing.T) {
 	requireNoError(t, c.runCommand("node", "add", c.startSpareNode().GetAddress()))
 	requireNoError(t, c.runCommand("node", "replace", c.Nodes[1].ID, c.startSpareNode().GetAddress()))
 
-	// An upgraded node adds one of the earlier release, which has no AdmitNode.
+	// An upgraded node adds one of the earlier release.
 	released := c.buildSpareNode()
 	c.startExecutable(c.releasedPath, released)
 	c.Endpoints = []string{wiped.APIURL}

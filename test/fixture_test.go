@@ -68,17 +68,22 @@ func TestDirectoryOfVersion1IsBoundOnlyByAPeer(t *testing.T) {
 		return err
 	}
 	c.startAdmittedCopy(nodes[0])
+	c.startExecutable(c.getBuildOf(refusedRelease).binaryPath, nodes[3])
+	c.waitForLogLine(nodes[0], "no longer supported")
 	c.startExecutable(c.getReleasedBuild().binaryPath, nodes[1])
-	c.waitForLogLine(nodes[0], "requires protocol version 5 of its peers")
+	if output, exitCode := c.runBinary("node", "add", nodes[1].GetAddress(), "--no-wait", "--endpoints", nodes[1].APIURL); exitCode != 0 {
+		t.Fatalf("node add exited with code %d: %s", exitCode, output)
+	}
+	c.waitForLogLine(nodes[0], "requires protocol version 6 of its peers")
 	requireNoError(t, expectFormatVersion(protocol.Version1))
 	c.startAdmittedCopy(nodes[2])
-	c.waitUntil(func(context.Context) error { return expectFormatVersion(protocol.Version5) })
+	c.waitUntil(func(context.Context) error { return expectFormatVersion(protocol.Version6) })
 }
 
 func TestDirectoryOfVersion1RefusesVersionLimit(t *testing.T) {
 	c, nodes := prepareFixtureCluster(t, "testdata/format-1.zip")
-	output, exitCode := c.runBinary(slices.Concat(nodes[0].Command[1:], []string{"--max-protocol-version", "4"})...)
-	if exitCode == 0 || !strings.Contains(output, "--max-protocol-version is 4, and") {
+	output, exitCode := c.runBinary(slices.Concat(nodes[0].Command[1:], []string{"--max-protocol-version", "5"})...)
+	if exitCode == 0 || !strings.Contains(output, "--max-protocol-version is 5, and") {
 		t.Fatalf("the node exited with code %d, expected a refusal that names the flag: %s", exitCode, output)
 	}
 }

@@ -26,8 +26,9 @@ func TestWritePaymentsFixture(t *testing.T) {
 		t.Skip("runs only with -write-fixture")
 	}
 	c, config := prepareCluster(t, 5, 5)
-	config.Settings.IdempotencyRetention = durationpb.New(fixtureRetention)
+	config.Settings.HistoryRetention = durationpb.New(fixtureRetention)
 	config.ServerArguments = append(config.ServerArguments, fixtureServerArguments...)
+	config.ServerArguments = append(config.ServerArguments, "--archive-tail-size", "1KiB")
 	c.startNodes(config)
 	store, staging := c.openClient(), t.TempDir()
 	c.sendClosedPayments(store)
@@ -63,7 +64,7 @@ func TestWriteRestoredFixture(t *testing.T) {
 	}
 	c, config := prepareCluster(t, 5, 5)
 	config.ServerArguments = append(config.ServerArguments, fixtureServerArguments...)
-	config.Settings.IdempotencyRetention = durationpb.New(fixtureRetention)
+	config.Settings.HistoryRetention = durationpb.New(fixtureRetention)
 	c.restoreFixture(config, fmt.Sprintf("testdata/payments-%d.zip", protocol.Latest-1))
 	c.writeUntilCheckpointed(checkpointedData)
 	staging := t.TempDir()

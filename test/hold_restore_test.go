@@ -9,15 +9,15 @@ import (
 	"bunting.example/wqkv/client"
 )
 
-// The released command reads the holds in format version 4, without their expires_at.
 func TestRestoreRevivesNoHoldAfterItsExpiresAt(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"current", "released"} {
-		t.Run(name+" backup command", func(t *testing.T) {
+		t.Run(name+" cluster", func(t *testing.T) {
 			var c *testCluster
 			backupBinary := binaryPath
 			if name == "released" {
-				c = startClusterWithoutHistory(t)
+				c = startReleasedCluster(t, 5, 5).testCluster
+				c.Config.BinaryPath = binaryPath
 				backupBinary = c.getReleasedBuild().binaryPath
 			} else {
 				c = startCluster(t, 5, 5)
@@ -44,7 +44,7 @@ func TestRestoreRevivesNoHoldAfterItsExpiresAt(t *testing.T) {
 			}
 			repeat, err := store.Hold(ctx, longHold)
 			shift := repeat.ExpiresAt.Sub(long.ExpiresAt)
-			if err != nil || name == "current" && shift != 0 || shift > time.Second || shift < -time.Minute {
+			if err != nil || shift != 0 {
 				t.Errorf("the repeated Hold returned %+v, error %v; expected the expires_at %v", repeat, err, long.ExpiresAt)
 			}
 			if timely, err := store.Capture(ctx, client.CaptureRequest{From: "payer", IdempotencyKey: "long", CaptureAll: true}); err != nil || !timely.Applied {

@@ -54,7 +54,6 @@ func TestForeignNodeAtMemberAddressIsNeverUsed(t *testing.T) {
 	foreign.writeData(foreignData)
 	own.Endpoints = slices.Delete(slices.Clone(allEndpoints), 2, 3)
 	foreign.Endpoints = slices.Delete(foreign.Endpoints, 2, 3)
-	own.acceptReleasedAPI()
 	load := own.startReleasedLoad("released", own.Endpoints)
 
 	requireNoError(t, own.KillNodes(own.Nodes[2]))

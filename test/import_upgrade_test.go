@@ -10,7 +10,7 @@ import (
 	"bunting.example/wqkv/internal/base/protocol"
 )
 
-func TestImportRecreatesNoKeyThatWasDeletedBeforeVersion5(t *testing.T) {
+func TestImportRecreatesNoKeyThatWasDeletedBeforeVersion6(t *testing.T) {
 	c := startReleasedCluster(t, 5, 5)
 	path, backupDirectory := filepath.Join(c.directory, "accounts.csv"), filepath.Join(c.directory, "backup")
 	requireNoError(t, os.WriteFile(path, []byte("account,balance\nspent/1,1000\n"), 0o600))
@@ -28,7 +28,7 @@ func TestImportRecreatesNoKeyThatWasDeletedBeforeVersion5(t *testing.T) {
 	}
 	requireNoError(t, c.runCommand("add", "spent/1", "1000", "--create"))
 	requireNoError(t, c.runCommand("delete", "spent/1", "--overwrite"))
-	expectRefusal(c.testCluster, binaryPath, 6, "pass --create-absent")
+	expectRefusal(c.testCluster, binaryPath, 3, "pass --create-absent")
 	expectRefusal(c.testCluster, binaryPath, 6, "pass --new-run", "--create-absent")
 	expectRefusal(c.testCluster, binaryPath, 6, "pass --new-run", "--overwrite", "--create-absent")
 	expectRefusal(c.testCluster, binaryPath, 6, "has no accounts", "--asset", "USD", "--create-absent", "--new-run")
@@ -39,9 +39,9 @@ func TestImportRecreatesNoKeyThatWasDeletedBeforeVersion5(t *testing.T) {
 	requireNoError(t, c.runCommand("import", newPath, "--expect-rows=1", "--expect-sum=5", "--overwrite", "--create-absent", "--new-run"))
 
 	c.restartWith(binaryPath, c.Nodes...)
-	c.waitForProtocolVersion(protocol.Version5, c.Nodes...)
+	c.waitForProtocolVersion(protocol.Latest, c.Nodes...)
 	expectRefusal(c.testCluster, binaryPath, 3, "pass --create-absent")
-	expectRefusal(c.testCluster, c.releasedPath, 3, "1 keys were deleted")
+	expectRefusal(c.testCluster, c.releasedPath, 3, "pass --create-absent")
 	requireNoError(t, c.CompareDigests(t.Context()))
 
 	restored := c.startRestoreTarget(c.Nodes...)

@@ -104,7 +104,7 @@ func startCluster(t *testing.T, nodeCount int, replicaCount uint32, serverArgume
 	return c
 }
 
-// startClusterWithoutHistory has the setting of an upgraded cluster. Its files have only outcomes, and the released command can back it up.
+// startClusterWithoutHistory has the setting of an upgraded cluster. Its files have only outcomes.
 func startClusterWithoutHistory(t *testing.T, serverArguments ...string) *testCluster {
 	c, config := prepareCluster(t, 5, 5)
 	config.ServerArguments = append(config.ServerArguments, serverArguments...)

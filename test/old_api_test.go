@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -77,11 +79,11 @@ func (c *testCluster) listCallFuncs(endpoint string) map[string]callFunc {
 	}
 }
 
-// checkOldForms sends each old form on each path, under a new key. They must all apply, or all be refused without an effect.
-func (c *testCluster) checkOldForms(keyPrefix string, isAccepted bool, endpoints ...string) {
+// checkOldForms sends each old form on each path, under a new key. They must all be refused without an effect.
+func (c *testCluster) checkOldForms(keyPrefix string, endpoints ...string) {
 	ctx, store := c.t.Context(), c.openClient()
 	// checkForm gives key the balance 60, and an open hold of 40 that is called "open".
-	checkForm := func(key, expectedText, balanceIfAccepted string, send func() error) {
+	checkForm := func(key, expectedText string, send func() error) {
 		c.t.Helper()
 		for balanceKey, balance := range map[string]int64{key: 100, key + "/to": 0} {
 			_, err := store.Put(ctx, client.PutRequest{Key: balanceKey, Balance: &balance})
@@ -89,11 +91,8 @@ func (c *testCluster) checkOldForms(keyPrefix string, isAccepted bool, endpoints
 		}
 		_, err := store.Hold(ctx, client.TransferRequest{From: key, To: key + "/to", Amount: 40, HoldTimeout: time.Hour, IdempotencyKey: "open"})
 		requireNoError(c.t, err)
-		expected := "60 0"
-		if err := send(); isAccepted {
-			requireNoError(c.t, err)
-			expected = balanceIfAccepted
-		} else if err == nil || !strings.Contains(err.Error(), "invalid_argument") || !strings.Contains(err.Error(), expectedText) {
+		const expected = "60 0"
+		if err := send(); err == nil || !strings.Contains(err.Error(), "invalid_argument") || !strings.Contains(err.Error(), expectedText) {
 			c.t.Errorf("%s: the error is %v, expected invalid_argument and %q", key, err, expectedText)
 		}
 		entries, err := store.BatchGet(ctx, []string{key, key + "/to"})
@@ -104,37 +103,25 @@ func (c *testCluster) checkOldForms(keyPrefix string, isAccepted bool, endpoints
 	}
 	for endpointIndex, endpoint := range endpoints {
 		for path, send := range c.listSendFuncs(endpoint) {
-			for _, form := range []struct{ method, body, expectedText, balanceIfAccepted string }{
-				{"Transfer", `{"from": "KEY", "to": "KEY/to", "amount": 5, "hold_timeout": "3600s", "idempotency_key": "new"}`, "call Hold", "55 0"},
-				{"Capture", `{"from": "KEY", "idempotency_key": "open"}`, "capture_all", "60 40"},
-				{"Resolve", `{"key": "KEY", "idempotency_key": "open"}`, "original write", "60 0"},
-				{"Put", `{"key": "KEY", "value": "1250", "overwrite": true, "idempotency_key": "new"}`, "use balance", "\xd7nt 0"},
+			for _, form := range []struct{ method, body, expectedText string }{
+				{"Transfer", `{"from": "KEY", "to": "KEY/to", "amount": 5, "hold_timeout": "3600s", "idempotency_key": "new"}`, "call Hold"},
+				{"Capture", `{"from": "KEY", "idempotency_key": "open"}`, "capture_all"},
+				{"Resolve", `{"key": "KEY", "idempotency_key": "open"}`, "original write"},
+				{"Put", `{"key": "KEY", "value": "1250", "overwrite": true, "idempotency_key": "new"}`, "use balance"},
 			} {
 				if path == "json" && form.method == "Put" {
 					continue // its text is refused at every api_version
 				}
 				key := fmt.Sprint(keyPrefix, "/", endpointIndex, "/", path, "/", form.method)
-				checkForm(key, form.expectedText, form.balanceIfAccepted, func() error { return send(form.method, strings.ReplaceAll(form.body, "KEY", key)) })
+				checkForm(key, form.expectedText, func() error { return send(form.method, strings.ReplaceAll(form.body, "KEY", key)) })
 			}
 		}
 	}
-	// The released command contains the released Go client.
-	runReleased := func(arguments ...string) error {
-		arguments = append(arguments, "--json", "--endpoints", c.Endpoints[0])
-		if output, exitCode := c.runExecutable(c.getReleasedBuild().binaryPath, arguments...); exitCode != 0 {
-			return fmt.Errorf("exit code %d: %s", exitCode, output)
-		}
-		return nil
-	}
-	key := keyPrefix + "/released/Capture"
-	checkForm(key, "capture_all", "60 40", func() error { return runReleased("capture", key, "--idempotency-key=open") })
-	key = keyPrefix + "/released/Resolve"
-	checkForm(key, "original write", "60 0", func() error { return runReleased("resolve", key, "--idempotency-key=open") })
 }
 
 func TestNewClusterRefusesOldFormsOnEveryPath(t *testing.T) {
 	c := startCluster(t, 5, 5)
-	c.checkOldForms("new", false, c.Endpoints[0], c.startProxy().APIURL)
+	c.checkOldForms("new", c.Endpoints[0], c.startProxy().APIURL, c.startProxyOf(c.getReleasedBuild().binaryPath).APIURL)
 	for path, send := range c.listSendFuncs(c.Endpoints[1]) {
 		for _, request := range []struct {
 			method, body string
@@ -159,44 +146,31 @@ func TestNewClusterRefusesOldFormsOnEveryPath(t *testing.T) {
 	}
 }
 
-func TestUpgradedClusterAcceptsOldFormsUntilAPIVersionIsSet(t *testing.T) {
-	c := startReleasedCluster(t, 5, 5)
-	if output, _ := c.runBinary("settings", "--endpoints", c.Endpoints[0]); !strings.Contains(output, "runs the previous release") {
-		t.Errorf("`wqkv settings` printed %q at a released node, expected the cause", output)
+func TestRefusedReleaseIsUpgradedByStoppingAllNodes(t *testing.T) {
+	c := startClusterOf(t, refusedRelease, 5, 5)
+	if output, exitCode := c.runReleasedCommand("add", "balance", "5", "--create", "--endpoints", c.Endpoints[0]); exitCode != 0 {
+		t.Fatalf("the Add failed: %s", output)
 	}
-	c.restartWith(binaryPath, c.Nodes[:3]...)
-	c.checkOldForms("mixed", true, c.Endpoints[0])
-	if err := c.runCommand("settings", "set", "api_version=5"); err == nil {
-		t.Error("api_version was set below protocol version 5")
+	requireNoError(t, errors.Join(c.KillNodes(c.Nodes[0]), os.Remove(c.installedPath), os.Symlink(binaryPath, c.installedPath)))
+	requireNoError(t, c.RestartNodes(t.Context(), c.Nodes[0]))
+	c.waitForLogLine(c.Nodes[0], "no longer supported")
+
+	requireNoError(t, errors.Join(c.KillNodes(c.Nodes...), c.RestartNodes(t.Context(), c.Nodes...), c.WaitForRecovery(t.Context())))
+	c.waitForProtocolVersion(protocol.Latest, c.Nodes...)
+	requireNoError(t, checkBalance(t.Context(), c.openClient(), "balance", 5))
+	for _, arguments := range [][]string{{"get", "balance"}, {"export"}, {"backup", filepath.Join(c.directory, "backup")}} {
+		output, exitCode := c.runReleasedCommand(append(arguments, "--timeout", "2s", "--endpoints", c.Endpoints[0])...)
+		if exitCode == 0 || !strings.Contains(output, "no longer supported") {
+			t.Errorf("the old %q exited with %d and printed %q, expected a refusal of its version", arguments, exitCode, output)
+		}
 	}
-	_, err := c.openClient().Resolve(t.Context(), client.AddRequest{Key: "k", Delta: 1, IdempotencyKey: "early"})
-	if !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "requires protocol version 5") {
-		t.Errorf("the Resolve of a write returned %v at protocol version 4, expected a refusal with the cause", err)
-	}
-	c.restartWith(binaryPath, c.Nodes[3:]...)
-	c.waitForProtocolVersion(protocol.Version5, c.Nodes...)
+
 	c.waitForOutput("The upgrade is unfinished", "status")
-
-	// The released nodes have computed this hold's fingerprint.
-	hold := client.TransferRequest{From: "mixed/0/grpc/Transfer", To: "mixed/0/grpc/Transfer/to", Amount: 5, HoldTimeout: time.Hour, IdempotencyKey: "new"}
-	if result, err := c.openClient().Resolve(t.Context(), hold); err != nil || result.Outcome != client.OutcomeApplied {
-		t.Errorf("the Resolve of a hold in the old form returned %+v, error %v; expected applied", result, err)
-	}
-
-	// Only the proxy sends the first two forms, so their counts prove that its mark arrives.
-	proxy := c.startProxy()
-	c.checkOldForms("raised", true, proxy.APIURL)
-	for _, form := range []string{"transfer_with_hold_timeout", "decimal_value", "capture_without_amount", "resolve_by_key"} {
-		c.waitForOutput(form+" (last ", "status")
-	}
-
+	c.checkOldForms("unfinished", c.Endpoints[0])
 	if output, _ := c.runBinary("settings", "set", "api_version=5", "--endpoints", c.Endpoints[0]); !strings.Contains(output, "needs a choice") {
 		t.Errorf("api_version=5 alone printed %q, expected a request to choose idempotency_retention", output)
 	}
 	requireNoError(t, c.runCommand("settings", "set", "api_version=5", "idempotency_retention=unlimited"))
-	c.checkOldForms("finished", false, c.Endpoints[4], proxy.APIURL)
-	c.restartWith(binaryPath, c.Nodes[0])
-	c.checkOldForms("restarted", false, c.Endpoints[0])
 	if output, _ := c.runBinary("status", "--endpoints", c.Endpoints[0]); strings.Contains(output, "unfinished") {
 		t.Errorf("the status still shows the step: %s", output)
 	}

@@ -38,6 +38,8 @@ type paymentsFixture struct {
 	hasRareState bool
 	// hasUnkeyedOutcomes means that the writes are from before protocol version 4. From version 5, their repeats are refused.
 	hasUnkeyedOutcomes bool
+	// hasArchive means that the fixture has files of outcomes and of history, and all changes of its keys.
+	hasArchive bool
 	// isKeptAtVersion4 means that the cluster under test does not raise its protocol version.
 	isKeptAtVersion4 bool
 }
@@ -48,6 +50,7 @@ var paymentsFixtures = []paymentsFixture{
 	{name: "payments-4", hasRareState: true},                           // commit ef65440
 	// Commit ef65440 restored the backup of payments-3, so it has restored holds and identities of both versions.
 	{name: "restored-4", hasRareState: true, hasUnkeyedOutcomes: true},
+	{name: "payments-5", hasRareState: true, hasArchive: true}, // commit cc1d362a
 }
 
 func (f paymentsFixture) refusesRepeats() bool {
@@ -162,13 +165,34 @@ func (c *testCluster) verifyFixturePayments(fixture paymentsFixture) {
 			if entry, err := store.Get(ctx, key); err != nil || string(entry.Value) != fmt.Sprint(expected) {
 				c.t.Errorf("%s has the balance %s, error %v; expected %d", key, entry.Value, err, expected)
 			}
+			if fixture.hasArchive {
+				c.expectStatementSum(store, key, int64(expected))
+			}
 		}
 	}
 	if fixture.hasRareState {
 		c.verifyRareState(store, writtenAt, fixture)
 	}
 	c.verifyData(checkpointedData)
-	requireNoError(c.t, c.CompareDigests(ctx))
+	if !fixture.isKeptAtVersion4 { // its caller compares them once the stopped node is back
+		requireNoError(c.t, c.CompareDigests(ctx))
+	}
+}
+
+func (c *testCluster) expectStatementSum(store *client.Client, key string, expected int64) {
+	var sum int64
+	request := client.ListChangesRequest{Key: key}
+	for isFirstPage := true; isFirstPage || request.Cursor != ""; isFirstPage = false {
+		page, err := store.ListChanges(c.t.Context(), request)
+		requireNoError(c.t, err)
+		for _, change := range page.Changes {
+			sum += change.Delta
+		}
+		request.Cursor = page.Cursor
+	}
+	if sum != expected {
+		c.t.Errorf("the statement of %s has the sum %d, expected %d", key, sum, expected)
+	}
 }
 
 // closeFixtureHold captures a hold of a fixture that was written at writtenAt, or voids it if the fixture has outlived its timeout.
@@ -203,28 +227,42 @@ func TestCommittedPaymentDirectoriesOpen(t *testing.T) {
 	}
 }
 
-// Only version 4 shows the first outcomes of the earlier writes, and only the previous release raises a directory to it.
+// Only version 4 shows the first outcomes of the earlier writes, and only commit ef65440 raises a directory to it.
 // This release then reads those outcomes from the fixture's entries, or from a checkpoint that has replaced them.
 func TestCommittedPaymentDirectoriesKeepOutcomesAtVersion4(t *testing.T) {
 	t.Parallel()
 	for _, fixture := range paymentsFixtures {
+		if fixture.hasArchive {
+			continue
+		}
 		t.Run(fixture.name, func(t *testing.T) {
 			fixture.isKeptAtVersion4 = true
 			c, nodes := prepareFixtureCluster(t, fixture.getPath())
-			c.recoverWithPreviousRelease(nodes)
-			for _, node := range nodes {
-				node.Command = append(node.Command, "--max-protocol-version", "4")
+			c.recoverAtVersion4(nodes)
+			// The raise waits for the stopped node.
+			c.Endpoints = c.Endpoints[1:]
+			for _, node := range nodes[1:] {
 				c.startProcess(node)
 			}
-			requireNoError(t, c.WaitForRecovery(t.Context()))
+			c.waitUntil(func(context.Context) error {
+				// The nodes need it only if the test's directory is not on tmpfs, where they keep no flush marker.
+				_ = c.runCommand("recover", "trust-disks", "--fenced", "n2,n3,n4,n5")
+				return c.runCommand("status", "--check", "--without", "n1")
+			})
 			c.verifyFixturePayments(fixture)
+			c.waitForProtocolVersion(protocol.Version4, nodes[1:]...)
+			c.Endpoints = append(c.Endpoints, nodes[0].APIURL)
+			c.startProcess(nodes[0])
+			requireNoError(t, c.WaitForRecovery(t.Context()))
+			c.waitForProtocolVersion(protocol.Latest, nodes...)
+			requireNoError(t, c.CompareDigests(t.Context()))
 		})
 	}
 }
 
-// recoverWithPreviousRelease leaves the copied directories of nodes at protocol version 4, without lost state.
-func (c *testCluster) recoverWithPreviousRelease(nodes []devcluster.Node) {
-	releasedPath := c.getReleasedBuild().binaryPath
+// recoverAtVersion4 leaves the copied directories of nodes at protocol version 4, without lost state.
+func (c *testCluster) recoverAtVersion4(nodes []devcluster.Node) {
+	releasedPath := c.getBuildOf(refusedRelease).binaryPath
 	var processes []*exec.Cmd
 	for _, node := range nodes {
 		processes = append(processes, c.startExecutable(releasedPath, node))
@@ -246,25 +284,16 @@ func (c *testCluster) recoverWithPreviousRelease(nodes []devcluster.Node) {
 
 func TestCommittedPaymentBackupRestores(t *testing.T) {
 	t.Parallel()
-	runRestore := func(name string, fixture paymentsFixture, serverArguments ...string) {
-		t.Run(name, func(t *testing.T) {
+	for _, fixture := range paymentsFixtures {
+		t.Run(fixture.name, func(t *testing.T) {
 			c, config := prepareCluster(t, 5, 5)
 			config.Settings.ShardCount = 5
-			config.ServerArguments = append(config.ServerArguments, serverArguments...)
-			// At version 5 the retention is unlimited: a finite one would refuse the lost writes, which lack first_sent_at.
-			if fixture.isKeptAtVersion4 {
-				config.Settings.IdempotencyRetention = durationpb.New(fixtureRetention)
+			if fixture.hasArchive {
+				config.Settings.HistoryRetention = durationpb.New(fixtureRetention)
 			}
 			c.restoreFixture(config, fixture.getPath())
 			c.verifyFixturePayments(fixture)
 		})
-	}
-	for _, fixture := range paymentsFixtures {
-		runRestore(fixture.name, fixture)
-		if fixture.hasUnkeyedOutcomes { // only version 4 shows those outcomes
-			fixture.isKeptAtVersion4 = true
-			runRestore(fixture.name+" at version 4", fixture, "--max-protocol-version", "4")
-		}
 	}
 }
 

@@ -16,9 +16,11 @@ import (
 	"bunting.example/wqkv/internal/tools/devcluster"
 )
 
-func (c *testCluster) startProxy() devcluster.Node {
+func (c *testCluster) startProxy() devcluster.Node { return c.startProxyOf(binaryPath) }
+
+func (c *testCluster) startProxyOf(path string) devcluster.Node {
 	proxy := c.buildSpareNode()
-	process := exec.CommandContext(c.t.Context(), binaryPath, "proxy", "--listen="+proxy.GetAddress(), "--endpoints="+strings.Join(c.Endpoints, ","))
+	process := exec.CommandContext(c.t.Context(), path, "proxy", "--listen="+proxy.GetAddress(), "--endpoints="+strings.Join(c.Endpoints, ","))
 	process.Stderr = c.t.Output()
 	requireNoError(c.t, process.Start())
 	c.t.Cleanup(func() { _ = process.Wait() }) // the test's context has killed it

@@ -25,11 +25,14 @@ type release struct {
 }
 
 func newRelease(commit string, version protocol.Version) release {
-	return release{commit, version, sync.OnceValues(func() (releasedBuild, error) { return buildReleasedCommit(commit) })}
+	return release{commit, version, sync.OnceValues(func() (releasedBuild, error) { return buildReleasedCommit(commit, version) })}
 }
 
 // previousRelease is the only one from which a cluster is upgraded node by node.
-var previousRelease = newRelease("ef65440", protocol.Version4)
+var previousRelease = newRelease("cc1d362a", protocol.Version5)
+
+// refusedRelease is the last one whose nodes, clients and commands are refused. It has no clientPath.
+var refusedRelease = newRelease("ef65440", protocol.Version4)
 
 // releasedKeyCount is the number of workers in testdata/released_client. Each also has two keys for transfers.
 const releasedKeyCount = 32
@@ -38,16 +41,20 @@ const releasedKeyCount = 32
 type releasedBuild struct{ binaryPath, clientPath string }
 
 // buildReleasedCommit builds beside binaryPath, which TestMain removes.
-func buildReleasedCommit(releasedCommit string) (releasedBuild, error) {
+func buildReleasedCommit(releasedCommit string, version protocol.Version) (releasedBuild, error) {
 	directory := filepath.Join(filepath.Dir(binaryPath), "released-"+releasedCommit)
 	if err := os.CopyFS(filepath.Join(directory, "cmd", "released_client"), os.DirFS("testdata/released_client")); err != nil {
 		return releasedBuild{}, err
+	}
+	packages := []string{"./cmd/wqkv"}
+	if version >= protocol.Oldest {
+		packages = append(packages, "./cmd/released_client")
 	}
 	for _, arguments := range [][]string{
 		{"git", "-C", "..", "archive", "--output", directory + ".tar", releasedCommit},
 		{"tar", "-xf", directory + ".tar", "-C", directory},
 		// With -trimpath the build cache applies, although the directory is new. Without cgo, test/install shares it.
-		{"env", "CGO_ENABLED=0", "go", "build", "-C", directory, "-trimpath", "-buildvcs=false", "-o", "bin/", "./cmd/wqkv", "./cmd/released_client"},
+		append([]string{"env", "CGO_ENABLED=0", "go", "build", "-C", directory, "-trimpath", "-buildvcs=false", "-o", "bin/"}, packages...),
 	} {
 		if output, err := exec.Command(arguments[0], arguments[1:]...).CombinedOutput(); err != nil {
 			return releasedBuild{}, fmt.Errorf("build commit %s, which needs a clone with its history: %q: %w\n%s", releasedCommit, arguments, err, output)
@@ -122,9 +129,4 @@ func (l *releasedLoad) stop() int64 {
 	<-l.exited
 	requireNoError(l.cluster.t, l.err)
 	return l.balance.Load()
-}
-
-// acceptReleasedAPI makes a new cluster accept the forms that the released client sends, as an upgraded one does.
-func (c *testCluster) acceptReleasedAPI() {
-	requireNoError(c.t, c.runCommand("settings", "set", "api_version=4"))
 }

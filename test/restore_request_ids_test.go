@@ -11,10 +11,15 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 )
 
-// depositFromFastClock applies a deposit of 100 whose request ID is ahead by lead, and returns it.
-func (c *testCluster) depositFromFastClock(lead time.Duration) client.AddRequest {
+// buildFastClockDeposit returns a deposit of 100 whose request ID is ahead by lead.
+func buildFastClockDeposit(lead time.Duration) client.AddRequest {
 	requestID := command.BuildRequestID(time.Now().Add(lead).UnixMilli(), 0, 1)
-	deposit := client.AddRequest{Key: "account/1", Delta: 100, Create: true, RequestID: client.RequestID(requestID)}
+	return client.AddRequest{Key: "account/1", Delta: 100, Create: true, RequestID: client.RequestID(requestID)}
+}
+
+// depositFromFastClock applies a buildFastClockDeposit, and returns it.
+func (c *testCluster) depositFromFastClock(lead time.Duration) client.AddRequest {
+	deposit := buildFastClockDeposit(lead)
 	_, err := c.openClient().Add(c.t.Context(), deposit)
 	requireNoError(c.t, err)
 	return deposit
@@ -29,8 +34,11 @@ func expectNewBalance(t *testing.T, kv *client.Client, add client.AddRequest, ex
 }
 
 func TestRestoreOfReleasedBackupRefusesResendAndAppliesNewWrites(t *testing.T) {
-	old := startReleasedCluster(t, 5, 5)
-	deposit := old.depositFromFastClock(9 * time.Minute)
+	old := startClusterOf(t, refusedRelease, 5, 5)
+	deposit := buildFastClockDeposit(9 * time.Minute)
+	if output, exitCode := old.runReleasedCommand("add", deposit.Key, "100", "--create", "--request-id", deposit.RequestID.String(), "--endpoints", old.Endpoints[0]); exitCode != 0 {
+		t.Fatalf("the deposit has the exit code %d: %s", exitCode, output)
+	}
 	directory := filepath.Join(old.directory, "backup")
 	output, exitCode := old.runReleasedCommand("backup", directory, "--endpoints", old.Endpoints[0])
 	if exitCode != 0 {
@@ -52,35 +60,9 @@ func TestRestoreOfReleasedBackupRefusesResendAndAppliesNewWrites(t *testing.T) {
 	expectNewBalance(t, kv, client.AddRequest{Key: deposit.Key, Delta: 1, RequestID: kv.NewRequestID()}, 103)
 }
 
-// A backup job can keep the earlier command after the nodes are upgraded.
-func TestBackupByReleasedCommandRefusesNoNewWrite(t *testing.T) {
-	old := startClusterWithoutHistory(t)
-	releasedPath := old.getReleasedBuild().binaryPath // the build must not use up the lead
-	deposit := old.depositFromFastClock(50 * time.Second)
-	// A horizon keeps no gap of under a minute, so it would cover the time between the two writes.
-	expectNewBalance(t, old.openClient(), client.AddRequest{Key: "account/1", Delta: 0}, 100)
-	directory := filepath.Join(old.directory, "backup")
-	output, exitCode := old.runExecutable(releasedPath, "backup", directory, "--endpoints", old.Endpoints[0])
-	if exitCode != 0 {
-		t.Fatalf("the backup has the exit code %d: %s", exitCode, output)
-	}
-
-	restored := old.startRestoreTarget(old.Nodes...)
-	output, exitCode = restored.runBinary("restore", directory, "--endpoints", restored.Endpoints[0])
-	if exitCode != 0 || strings.Contains(output, "refuses") {
-		t.Fatalf("the restore has the exit code %d and printed %q, expected 0 and no note", exitCode, output)
-	}
-	kv := restored.openClient()
-	expectNewBalance(t, kv, client.AddRequest{Key: deposit.Key, Delta: 1}, 101)
-	if _, err := kv.Add(t.Context(), deposit); err != nil && !errors.Is(err, client.ErrFailedPrecondition) {
-		t.Errorf("the resend returned %v, expected its first outcome or %v", err, client.ErrFailedPrecondition)
-	}
-	expectNewBalance(t, kv, client.AddRequest{Key: deposit.Key, Delta: 1}, 102)
-}
-
-// Only protocol version 5 marks the outcome of a hold. The previous release would take the mark for the reason of a rejection.
+// Only protocol version 6 marks the outcome of a hold. The previous release would take the mark for the reason of a rejection.
 func TestReleasedClusterAnswersRestoredHoldAsApplied(t *testing.T) {
-	c := startClusterWithoutHistory(t)
+	c := startClusterWithoutHistory(t, "--max-protocol-version", "5")
 	releasedPath := c.getReleasedBuild().binaryPath
 	deposit := c.depositFromFastClock(9 * time.Minute)
 	hold := client.TransferRequest{From: deposit.Key, To: "shop", Amount: 1, HoldTimeout: time.Hour}

@@ -73,7 +73,7 @@ func TestTrustOfStalledVoterAdmitsNoOldDisks(t *testing.T) {
 }
 
 // The protocol version cannot rise while nodes are dead, so the command must work below it.
-func TestTrustDuringUpgradeNeedsUpgradedQuorum(t *testing.T) {
+func TestTrustWorksDuringUpgrade(t *testing.T) {
 	c := startReleasedCluster(t, 5, 5)
 	survivors := c.Nodes[:3]
 	data := dataSet{"key", 20, 20}
@@ -88,17 +88,9 @@ func TestTrustDuringUpgradeNeedsUpgradedQuorum(t *testing.T) {
 	}
 	startWith(c.releasedPath, survivors[2])
 	startWith(binaryPath, survivors[:2]...)
-	for _, endpoint := range []string{survivors[2].APIURL, survivors[0].APIURL} {
-		output, exitCode := c.runBinary("recover", "trust-disks", "--fenced", "n1,n2,n3", "--endpoints", endpoint)
-		if exitCode == 0 || !strings.Contains(output, "runs the previous release") {
-			t.Fatalf("trust-disks through %s exited with code %d, expected a refusal for the previous release: %s", endpoint, exitCode, output)
-		}
-	}
 	c.waitForMetric(survivors[0], `wqkv_shards_awaiting_voter{voter="n4"}`)
 	_ = c.requireReadsRefused(data.getKey(0), time.Second, survivors...)
 
-	requireNoError(t, c.KillNodes(survivors[2]))
-	startWith(binaryPath, survivors[2])
 	requireNoError(t, c.runCommand("recover", "trust-disks", "--fenced", "n1,n2,n3"))
 	c.verifyData(data)
 	c.writeData(data)

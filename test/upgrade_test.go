@@ -25,22 +25,26 @@ type upgradeCluster struct {
 }
 
 func startReleasedCluster(t *testing.T, nodeCount int, replicaCount uint32) *upgradeCluster {
+	return startClusterOf(t, previousRelease, nodeCount, replicaCount)
+}
+
+func startClusterOf(t *testing.T, released release, nodeCount int, replicaCount uint32) *upgradeCluster {
 	base, config := prepareCluster(t, nodeCount, replicaCount)
-	c := &upgradeCluster{base, base.getReleasedBuild().binaryPath, filepath.Join(base.directory, "wqkv")}
+	c := &upgradeCluster{base, base.getBuildOf(released).binaryPath, filepath.Join(base.directory, "wqkv")}
 	requireNoError(t, os.Symlink(c.releasedPath, c.installedPath))
 	config.BinaryPath = c.installedPath
 	c.startNodes(config)
 	return c
 }
 
-// restartWith follows the documented procedure for each node in turn, and admits a wiped node of this release.
+// restartWith follows the documented procedure for each node in turn, and admits a wiped node.
 func (c *upgradeCluster) restartWith(path string, nodes ...devcluster.Node) {
 	c.t.Helper()
 	requireNoError(c.t, errors.Join(os.Remove(c.installedPath), os.Symlink(path, c.installedPath)))
 	for _, node := range nodes {
 		_, statError := os.Stat(node.DataDirectory)
 		requireNoError(c.t, c.RestartNodes(c.t.Context(), node))
-		if errors.Is(statError, os.ErrNotExist) && path == binaryPath {
+		if errors.Is(statError, os.ErrNotExist) {
 			requireNoError(c.t, c.runCommand("node", "add", node.GetAddress()))
 		}
 		c.waitForReadiness(node, http.StatusOK, "ok")
@@ -72,6 +76,7 @@ func TestUpgradeFromReleasedCommitFailsNoOperation(t *testing.T) {
 	ctx, endpoints, backupDirectory := t.Context(), strings.Join(c.Endpoints, ","), filepath.Join(c.directory, "backup")
 	// More than --min-log-size, so that the directories have checkpoints.
 	data := dataSet{"before", 400, 4000}
+	requireNoError(t, c.runCommand("settings", "set", "history_retention=720h"))
 	c.writeData(data)
 	if output, exitCode := c.runReleasedCommand("backup", backupDirectory, "--endpoints", endpoints); exitCode != 0 {
 		t.Fatalf("the released backup command failed: %s", output)
@@ -104,7 +109,7 @@ func TestUpgradeFromReleasedCommitFailsNoOperation(t *testing.T) {
 	requireNoError(t, stopCurrentLoad())
 	c.verifyData(data)
 	requireNoError(t, c.CompareDigests(ctx))
-	for _, arguments := range [][]string{{"status"}, {"get", data.getKey(0)}, {"export", "--sum"}} {
+	for _, arguments := range [][]string{{"status"}, {"get", data.getKey(0)}, {"history", data.getKey(0)}, {"export", "--sum"}} {
 		if output, exitCode := c.runReleasedCommand(append(arguments, "--endpoints", endpoints)...); exitCode != 0 {
 			t.Errorf("the released command %q failed after the upgrade: %s", arguments, output)
 		}

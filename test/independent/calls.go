@@ -136,15 +136,6 @@ func addIdentity(request record.Request) record.Request {
 	return request
 }
 
-// downgradeIdentity returns request with an identity that protocol version 4 accepts.
-func downgradeIdentity(request record.Request) record.Request {
-	if request.RequestID != "" {
-		request.RequestID = setUUIDVersion(request.RequestID, "7")
-	}
-	request.FirstSentUnixMs = 0
-	return request
-}
-
 func copyIdentity(method record.Method, from record.Request) record.Request {
 	return record.Request{Method: method, Key: from.Key, RequestID: from.RequestID, IdempotencyKey: from.IdempotencyKey,
 		FirstSentUnixMs: from.FirstSentUnixMs}

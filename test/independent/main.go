@@ -24,7 +24,7 @@ import (
 
 const (
 	repositoryRoot = "../.."
-	releasedCommit = "ef65440" // The release with protocol version 4.
+	releasedCommit = "cc1d362a" // The release with protocol version 5.
 )
 
 type options struct {

@@ -2,8 +2,6 @@ package main
 
 import (
 	"context"
-	"fmt"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -38,28 +36,20 @@ func listOldForms() []oldForm {
 	}
 }
 
-// probeOldForms sends each old form to each node of c, once that node reports expectedAPIVersion.
-func (r *run) probeOldForms(c *cluster.Cluster, expectedAPIVersion uint32) error {
+// probeOldForms sends each old form to each node of c, once that node answers.
+func (r *run) probeOldForms(c *cluster.Cluster) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.ctx), recoveryTimeout)
 	defer cancel()
 	for _, node := range c.ListMembers() {
 		if err := cluster.WaitUntil(ctx, 10*time.Second, func() error {
-			status, err := node.GetClusterStatus(ctx)
-			if err == nil && status.ApiVersion != expectedAPIVersion {
-				return fmt.Errorf("%s reports api_version %d, expected %d", node.Name, status.ApiVersion, expectedAPIVersion)
-			}
+			_, err := node.GetClusterStatus(ctx)
 			return err
 		}); err != nil {
 			return err
 		}
 		for _, form := range listOldForms() {
-			probe := record.OldFormProbe{Form: form.name, Node: node.Name, ExpectedAPIVersion: expectedAPIVersion}
+			probe := record.OldFormProbe{Form: form.name, Node: node.Name}
 			probe.Code = driver.NewGRPC(node.Connection)(ctx, form.method, form.request, form.response).Code
-			status, err := node.GetClusterStatus(ctx)
-			if err != nil {
-				return err
-			}
-			probe.IsCounted = slices.ContainsFunc(status.OldForms, func(use *api.OldFormUse) bool { return use.Form == form.name })
 			r.record.OldForms = append(r.record.OldForms, probe)
 		}
 	}

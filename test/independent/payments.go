@@ -31,7 +31,7 @@ func (r *run) createAccounts() error {
 // putBalances creates keys, with request IDs that every protocol version and every retention accepts.
 func (r *run) putBalances(balances map[string]int64) error {
 	for key, balance := range balances {
-		request := downgradeIdentity(record.Request{Method: record.Put, Key: key, Amount: balance, RequestID: client.NewRequestID().String()})
+		request := record.Request{Method: record.Put, Key: key, Amount: balance, RequestID: client.NewRequestID().String()}
 		if response := r.send(r.targets.goClient, request, 30*time.Second); !response.Applied {
 			return fmt.Errorf("put of %s: %+v", key, response)
 		}

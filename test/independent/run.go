@@ -87,7 +87,7 @@ func executeRun(ctx context.Context, o options, rec *record.Record) {
 		r.clients.Wait()
 		r.recordFailure("final reads", r.readFinalState())
 		giveUp.Stop()
-		r.recordFailure("old forms", r.probeOldForms(r.cluster, 5))
+		r.recordFailure("old forms", r.probeOldForms(r.cluster))
 		r.recordFailure("digests", r.collectDigests())
 	}
 	for _, c := range []*cluster.Cluster{r.cluster, r.foreignCluster} {

@@ -143,5 +143,5 @@ func (r *run) restoreBackup(ctx context.Context) error {
 			r.record.RestoredCalls = append(r.record.RestoredCalls, send(call.Request))
 		}
 	}
-	return r.probeOldForms(restored, 5)
+	return r.probeOldForms(restored)
 }

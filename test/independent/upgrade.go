@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"bunting.example/independent/cluster"
-	"bunting.example/independent/driver"
 	"bunting.example/independent/record"
 )
 
@@ -42,9 +41,7 @@ func (r *run) upgradeCluster() error {
 	stopPayments()
 	cluster.Stop(syscall.SIGTERM, r.proxy)
 	r.proxy.SetBinary(r.binary)
-	err = errors.Join(err, r.proxy.Start(), r.probeOldForms(r.cluster, 4))
-	_, settingsErr := r.cluster.RunCommand(r.ctx, "settings", "set", "api_version=5", "idempotency_retention=unlimited")
-	return errors.Join(err, settingsErr, r.probeOldForms(r.cluster, 5))
+	return errors.Join(err, r.proxy.Start(), r.probeOldForms(r.cluster))
 }
 
 func (r *run) upgradeNodes() error {
@@ -56,7 +53,7 @@ func (r *run) upgradeNodes() error {
 	}
 	start := r.getTime()
 	defer func() {
-		log.Printf("%d replicas: version 5 was in use %v after the last restart", r.record.ReplicaCount, (r.getTime() - start).Round(100*time.Millisecond))
+		log.Printf("%d replicas: version 6 was in use %v after the last restart", r.record.ReplicaCount, (r.getTime() - start).Round(100*time.Millisecond))
 	}()
 	if r.killsDuringRaise {
 		if err := r.killNodesInTurn(); err != nil {
@@ -65,7 +62,7 @@ func (r *run) upgradeNodes() error {
 	}
 	return cluster.WaitUntil(r.ctx, recoveryTimeout, func() error {
 		for _, node := range r.cluster.ListMembers() {
-			if status, err := node.GetClusterStatus(r.ctx); err != nil || status.ProtocolVersion < 5 {
+			if status, err := node.GetClusterStatus(r.ctx); err != nil || status.ProtocolVersion < 6 {
 				return errors.Join(err, fmt.Errorf("%s reports protocol version %d", node.Name, status.ProtocolVersion))
 			}
 		}
@@ -73,13 +70,13 @@ func (r *run) upgradeNodes() error {
 	})
 }
 
-// killNodesInTurn kills a node as soon as one has protocol version 5, when the shards' leaders raise theirs.
+// killNodesInTurn kills a node as soon as one has protocol version 6, when the shards' leaders raise theirs.
 // It does so again whenever the last one is back, until each node has been killed.
 func (r *run) killNodesInTurn() error {
 	members := r.shuffleMembers()
 	for deadline := r.getTime() + recoveryTimeout; r.getTime() < deadline && r.ctx.Err() == nil; r.sleep(time.Millisecond) {
 		status, err := pickRandom(members).GetClusterStatus(r.ctx)
-		if err == nil && status.ProtocolVersion == 5 {
+		if err == nil && status.ProtocolVersion == 6 {
 			break
 		}
 	}
@@ -106,13 +103,7 @@ func (r *run) restartWith(binary string, nodes []*cluster.Node) error {
 
 // sendDuringUpgrade uses this commit's Go client or the released one. The call must not fail, and is resent if it does.
 func (r *run) sendDuringUpgrade(request record.Request) {
-	request = downgradeIdentity(request)
-	releasedProxy := r.targets.proxy[0]
-	releasedProxy.Driver = driver.ResolveByKey{Unary: driver.NewGRPC(r.targets.proxyConnection).UseOldAPI()}
-	t := releasedProxy
-	if request.Method != record.Resolve { // This commit's Resolve needs protocol version 5.
-		t = pickRandom([]target{r.targets.goClient, releasedProxy})
-	}
+	t := pickRandom([]target{r.targets.goClient, r.targets.proxy[0]})
 	call := r.sendUnrecorded(t, request, 5*time.Second)
 	call.IsDuringUpgrade = true
 	r.addCall(call)
@@ -122,7 +113,7 @@ func (r *run) sendDuringUpgrade(request record.Request) {
 	}
 }
 
-// resolveAroundWrite sends write, and sometimes a Resolve of the released client before or after it.
+// resolveAroundWrite sends write, and sometimes a Resolve before or after it.
 func (r *run) resolveAroundWrite(write record.Request) {
 	if rand.N(10) == 0 {
 		r.sendDuringUpgrade(write.BuildResolve())

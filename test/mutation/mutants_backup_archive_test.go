@@ -50,9 +50,9 @@ func init() {
 			testPackage: "core/kv", testName: "TestSavepointOfACreditPinsItsFilesBeforeItsLease",
 		},
 		{
-			name: "old_backup_omits_archive_files", file: "daemon/server/old_commands.go",
-			original: `return "the idempotency keys in the archive files"`, replacement: "",
-			testPackage: "daemon/server", testName: "TestOldCommandIsRefusedOnlyAShardThatItWouldCopyWrongly",
+			name: "old_command_backs_up_newer_shard", file: "daemon/server/old_commands.go",
+			original: "case maxFormatVersion < version && isComplete:", replacement: "case maxFormatVersion < version && isComplete:\n\t\treturn nil\n\tcase false:",
+			testPackage: "daemon/server", testName: "TestBackupNeverHasEarlierFormatThanItsShard",
 		},
 		{
 			name: "old_restore_admits_undated_hold", file: "core/shard/restoring.go",

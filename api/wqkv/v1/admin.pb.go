@@ -714,70 +714,6 @@ func (x *SettingList) GetSettings() []*Setting {
 	return nil
 }
 
-// OldFormUse counts the accepted requests in one form that api_version 5 refuses.
-type OldFormUse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// transfer_with_hold_timeout, capture_without_amount, resolve_by_key or decimal_value.
-	Form string `protobuf:"bytes,1,opt,name=form,proto3" json:"form,omitempty"`
-	// The attempts since the nodes started. A retry or a redirect is a further attempt.
-	Count uint64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
-	// The time since the latest of them.
-	IdleSeconds   float64 `protobuf:"fixed64,3,opt,name=idle_seconds,json=idleSeconds,proto3" json:"idle_seconds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *OldFormUse) Reset() {
-	*x = OldFormUse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OldFormUse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OldFormUse) ProtoMessage() {}
-
-func (x *OldFormUse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OldFormUse.ProtoReflect.Descriptor instead.
-func (*OldFormUse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *OldFormUse) GetForm() string {
-	if x != nil {
-		return x.Form
-	}
-	return ""
-}
-
-func (x *OldFormUse) GetCount() uint64 {
-	if x != nil {
-		return x.Count
-	}
-	return 0
-}
-
-func (x *OldFormUse) GetIdleSeconds() float64 {
-	if x != nil {
-		return x.IdleSeconds
-	}
-	return 0
-}
-
 type GetNodeInfoRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -786,7 +722,7 @@ type GetNodeInfoRequest struct {
 
 func (x *GetNodeInfoRequest) Reset() {
 	*x = GetNodeInfoRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[12]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +734,7 @@ func (x *GetNodeInfoRequest) String() string {
 func (*GetNodeInfoRequest) ProtoMessage() {}
 
 func (x *GetNodeInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[12]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +747,7 @@ func (x *GetNodeInfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeInfoRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeInfoRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 type NodeInfo struct {
@@ -853,7 +789,7 @@ type NodeInfo struct {
 
 func (x *NodeInfo) Reset() {
 	*x = NodeInfo{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[13]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +801,7 @@ func (x *NodeInfo) String() string {
 func (*NodeInfo) ProtoMessage() {}
 
 func (x *NodeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[13]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +814,7 @@ func (x *NodeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInfo.ProtoReflect.Descriptor instead.
 func (*NodeInfo) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NodeInfo) GetName() string {
@@ -1025,7 +961,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[14]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +973,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[14]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +986,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InitRequest) GetAddresses() []string {
@@ -1084,7 +1020,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[15]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1032,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[15]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1045,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InitResponse) GetClusterId() uint64 {
@@ -1164,7 +1100,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[16]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1112,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[16]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1125,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Member) GetNode() string {
@@ -1270,7 +1206,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[17]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1218,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[17]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1231,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -1556,7 +1492,7 @@ type PeerHealth struct {
 
 func (x *PeerHealth) Reset() {
 	*x = PeerHealth{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1504,7 @@ func (x *PeerHealth) String() string {
 func (*PeerHealth) ProtoMessage() {}
 
 func (x *PeerHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1517,7 @@ func (x *PeerHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHealth.ProtoReflect.Descriptor instead.
 func (*PeerHealth) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PeerHealth) GetNode() string {
@@ -1656,7 +1592,7 @@ type Suppression struct {
 
 func (x *Suppression) Reset() {
 	*x = Suppression{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1604,7 @@ func (x *Suppression) String() string {
 func (*Suppression) ProtoMessage() {}
 
 func (x *Suppression) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1617,7 @@ func (x *Suppression) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suppression.ProtoReflect.Descriptor instead.
 func (*Suppression) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Suppression) GetChange() string {
@@ -1726,7 +1662,7 @@ type BlockedMove struct {
 
 func (x *BlockedMove) Reset() {
 	*x = BlockedMove{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1674,7 @@ func (x *BlockedMove) String() string {
 func (*BlockedMove) ProtoMessage() {}
 
 func (x *BlockedMove) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1687,7 @@ func (x *BlockedMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedMove.ProtoReflect.Descriptor instead.
 func (*BlockedMove) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BlockedMove) GetNode() string {
@@ -1789,7 +1725,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1737,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1750,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetNodeStatusRequest) GetNode() string {
@@ -1875,8 +1811,7 @@ type NodeStatus struct {
 	// One entry for each led shard and each node that its move waits for.
 	BlockedMoves []*BlockedMove `protobuf:"bytes,18,rep,name=blocked_moves,json=blockedMoves,proto3" json:"blocked_moves,omitempty"`
 	// Since the node's start, a peer has not yet returned the last flush that it witnessed.
-	AwaitsWitnesses bool          `protobuf:"varint,25,opt,name=awaits_witnesses,json=awaitsWitnesses,proto3" json:"awaits_witnesses,omitempty"`
-	OldForms        []*OldFormUse `protobuf:"bytes,40,rep,name=old_forms,json=oldForms,proto3" json:"old_forms,omitempty"`
+	AwaitsWitnesses bool `protobuf:"varint,25,opt,name=awaits_witnesses,json=awaitsWitnesses,proto3" json:"awaits_witnesses,omitempty"`
 	// The sum over the node's replicas. Absent if every figure is zero.
 	Archive *ArchiveStatus `protobuf:"bytes,41,opt,name=archive,proto3" json:"archive,omitempty"`
 	// At most 100.
@@ -1891,7 +1826,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1838,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +1851,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeStatus) GetInfo() *NodeInfo {
@@ -2052,13 +1987,6 @@ func (x *NodeStatus) GetAwaitsWitnesses() bool {
 	return false
 }
 
-func (x *NodeStatus) GetOldForms() []*OldFormUse {
-	if x != nil {
-		return x.OldForms
-	}
-	return nil
-}
-
 func (x *NodeStatus) GetArchive() *ArchiveStatus {
 	if x != nil {
 		return x.Archive
@@ -2108,7 +2036,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2048,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2061,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetClusterStatusRequest) GetIncludeShards() bool {
@@ -2223,7 +2151,7 @@ type NodeSummary struct {
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2163,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2176,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeSummary) GetName() string {
@@ -2542,10 +2470,8 @@ type ClusterStatus struct {
 	Payments *PaymentStatus `protobuf:"bytes,19,opt,name=payments,proto3" json:"payments,omitempty"`
 	// What the shards_moving wait for, one entry for each node and reason.
 	BlockedMoves []*BlockedMove `protobuf:"bytes,20,rep,name=blocked_moves,json=blockedMoves,proto3" json:"blocked_moves,omitempty"`
-	// The setting of that name. Below 5, the cluster accepts the old forms of requests.
+	// The setting of that name. It is 4 until the upgrade from protocol version 4 is finished.
 	ApiVersion uint32 `protobuf:"varint,40,opt,name=api_version,json=apiVersion,proto3" json:"api_version,omitempty"`
-	// The sum over the nodes that answered. Empty at api_version 5.
-	OldForms []*OldFormUse `protobuf:"bytes,41,rep,name=old_forms,json=oldForms,proto3" json:"old_forms,omitempty"`
 	// The setting of that name.
 	ReadOnly bool `protobuf:"varint,42,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	// The sum over the shards that serve, so it counts one copy of each file. Absent if every figure is zero.
@@ -2575,7 +2501,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2587,7 +2513,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2600,7 +2526,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ClusterStatus) GetClusterName() string {
@@ -2750,13 +2676,6 @@ func (x *ClusterStatus) GetApiVersion() uint32 {
 	return 0
 }
 
-func (x *ClusterStatus) GetOldForms() []*OldFormUse {
-	if x != nil {
-		return x.OldForms
-	}
-	return nil
-}
-
 func (x *ClusterStatus) GetReadOnly() bool {
 	if x != nil {
 		return x.ReadOnly
@@ -2852,7 +2771,7 @@ type Partition struct {
 
 func (x *Partition) Reset() {
 	*x = Partition{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +2783,7 @@ func (x *Partition) String() string {
 func (*Partition) ProtoMessage() {}
 
 func (x *Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +2796,7 @@ func (x *Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partition.ProtoReflect.Descriptor instead.
 func (*Partition) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Partition) GetNodes() []string {
@@ -2906,7 +2825,7 @@ type CriticalZone struct {
 
 func (x *CriticalZone) Reset() {
 	*x = CriticalZone{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +2837,7 @@ func (x *CriticalZone) String() string {
 func (*CriticalZone) ProtoMessage() {}
 
 func (x *CriticalZone) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +2850,7 @@ func (x *CriticalZone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CriticalZone.ProtoReflect.Descriptor instead.
 func (*CriticalZone) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CriticalZone) GetZone() string {
@@ -2963,7 +2882,7 @@ type ShowShardRequest struct {
 
 func (x *ShowShardRequest) Reset() {
 	*x = ShowShardRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +2894,7 @@ func (x *ShowShardRequest) String() string {
 func (*ShowShardRequest) ProtoMessage() {}
 
 func (x *ShowShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2988,7 +2907,7 @@ func (x *ShowShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowShardRequest.ProtoReflect.Descriptor instead.
 func (*ShowShardRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShowShardRequest) GetTarget() isShowShardRequest_Target {
@@ -3056,7 +2975,7 @@ type ReweightRequest struct {
 
 func (x *ReweightRequest) Reset() {
 	*x = ReweightRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3068,7 +2987,7 @@ func (x *ReweightRequest) String() string {
 func (*ReweightRequest) ProtoMessage() {}
 
 func (x *ReweightRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3081,7 +3000,7 @@ func (x *ReweightRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReweightRequest.ProtoReflect.Descriptor instead.
 func (*ReweightRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReweightRequest) GetTarget() isReweightRequest_Target {
@@ -3149,7 +3068,7 @@ type AddNodesRequest struct {
 
 func (x *AddNodesRequest) Reset() {
 	*x = AddNodesRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3161,7 +3080,7 @@ func (x *AddNodesRequest) String() string {
 func (*AddNodesRequest) ProtoMessage() {}
 
 func (x *AddNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3174,7 +3093,7 @@ func (x *AddNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodesRequest.ProtoReflect.Descriptor instead.
 func (*AddNodesRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AddNodesRequest) GetAddresses() []string {
@@ -3193,7 +3112,7 @@ type AdmitNodeRequest struct {
 
 func (x *AdmitNodeRequest) Reset() {
 	*x = AdmitNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3205,7 +3124,7 @@ func (x *AdmitNodeRequest) String() string {
 func (*AdmitNodeRequest) ProtoMessage() {}
 
 func (x *AdmitNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3218,7 +3137,7 @@ func (x *AdmitNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitNodeRequest.ProtoReflect.Descriptor instead.
 func (*AdmitNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AdmitNodeRequest) GetClusterId() uint64 {
@@ -3236,7 +3155,7 @@ type AdmitNodeResponse struct {
 
 func (x *AdmitNodeResponse) Reset() {
 	*x = AdmitNodeResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3248,7 +3167,7 @@ func (x *AdmitNodeResponse) String() string {
 func (*AdmitNodeResponse) ProtoMessage() {}
 
 func (x *AdmitNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3261,7 +3180,7 @@ func (x *AdmitNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitNodeResponse.ProtoReflect.Descriptor instead.
 func (*AdmitNodeResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 type DrainNodeRequest struct {
@@ -3273,7 +3192,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3285,7 +3204,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3298,7 +3217,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -3317,7 +3236,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3329,7 +3248,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3342,7 +3261,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -3363,7 +3282,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3294,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3307,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReplaceNodeRequest) GetNode() string {
@@ -3427,7 +3346,7 @@ type MembershipResponse struct {
 
 func (x *MembershipResponse) Reset() {
 	*x = MembershipResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[36]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3439,7 +3358,7 @@ func (x *MembershipResponse) String() string {
 func (*MembershipResponse) ProtoMessage() {}
 
 func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[36]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3452,7 +3371,7 @@ func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipResponse.ProtoReflect.Descriptor instead.
 func (*MembershipResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MembershipResponse) GetMapVersion() uint64 {
@@ -3537,7 +3456,7 @@ type SetFaultRequest struct {
 
 func (x *SetFaultRequest) Reset() {
 	*x = SetFaultRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[37]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3549,7 +3468,7 @@ func (x *SetFaultRequest) String() string {
 func (*SetFaultRequest) ProtoMessage() {}
 
 func (x *SetFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[37]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3562,7 +3481,7 @@ func (x *SetFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetFaultRequest) GetNode() string {
@@ -3674,7 +3593,7 @@ type DurationRange struct {
 
 func (x *DurationRange) Reset() {
 	*x = DurationRange{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[38]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3686,7 +3605,7 @@ func (x *DurationRange) String() string {
 func (*DurationRange) ProtoMessage() {}
 
 func (x *DurationRange) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[38]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3699,7 +3618,7 @@ func (x *DurationRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurationRange.ProtoReflect.Descriptor instead.
 func (*DurationRange) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DurationRange) GetMin() *durationpb.Duration {
@@ -3726,7 +3645,7 @@ type SetFaultResponse struct {
 
 func (x *SetFaultResponse) Reset() {
 	*x = SetFaultResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[39]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3738,7 +3657,7 @@ func (x *SetFaultResponse) String() string {
 func (*SetFaultResponse) ProtoMessage() {}
 
 func (x *SetFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[39]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3751,7 +3670,7 @@ func (x *SetFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetFaultResponse) GetSupportsRandomFaults() bool {
@@ -3770,7 +3689,7 @@ type GetShardDigestsRequest struct {
 
 func (x *GetShardDigestsRequest) Reset() {
 	*x = GetShardDigestsRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[40]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3782,7 +3701,7 @@ func (x *GetShardDigestsRequest) String() string {
 func (*GetShardDigestsRequest) ProtoMessage() {}
 
 func (x *GetShardDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[40]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3795,7 +3714,7 @@ func (x *GetShardDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardDigestsRequest.ProtoReflect.Descriptor instead.
 func (*GetShardDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetShardDigestsRequest) GetNode() string {
@@ -3816,7 +3735,7 @@ type ShardDigest struct {
 
 func (x *ShardDigest) Reset() {
 	*x = ShardDigest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[41]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3828,7 +3747,7 @@ func (x *ShardDigest) String() string {
 func (*ShardDigest) ProtoMessage() {}
 
 func (x *ShardDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[41]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3841,7 +3760,7 @@ func (x *ShardDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDigest.ProtoReflect.Descriptor instead.
 func (*ShardDigest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ShardDigest) GetShard() uint32 {
@@ -3874,7 +3793,7 @@ type GetShardDigestsResponse struct {
 
 func (x *GetShardDigestsResponse) Reset() {
 	*x = GetShardDigestsResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[42]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3886,7 +3805,7 @@ func (x *GetShardDigestsResponse) String() string {
 func (*GetShardDigestsResponse) ProtoMessage() {}
 
 func (x *GetShardDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[42]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3899,7 +3818,7 @@ func (x *GetShardDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardDigestsResponse.ProtoReflect.Descriptor instead.
 func (*GetShardDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetShardDigestsResponse) GetDigests() []*ShardDigest {
@@ -3922,7 +3841,7 @@ type ClearLostStateRequest struct {
 
 func (x *ClearLostStateRequest) Reset() {
 	*x = ClearLostStateRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[43]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3934,7 +3853,7 @@ func (x *ClearLostStateRequest) String() string {
 func (*ClearLostStateRequest) ProtoMessage() {}
 
 func (x *ClearLostStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[43]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3947,7 +3866,7 @@ func (x *ClearLostStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLostStateRequest.ProtoReflect.Descriptor instead.
 func (*ClearLostStateRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ClearLostStateRequest) GetNode() string {
@@ -3980,7 +3899,7 @@ type ClearLostStateResponse struct {
 
 func (x *ClearLostStateResponse) Reset() {
 	*x = ClearLostStateResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[44]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3992,7 +3911,7 @@ func (x *ClearLostStateResponse) String() string {
 func (*ClearLostStateResponse) ProtoMessage() {}
 
 func (x *ClearLostStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[44]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4005,7 +3924,7 @@ func (x *ClearLostStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLostStateResponse.ProtoReflect.Descriptor instead.
 func (*ClearLostStateResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ClearLostStateResponse) GetNodes() []string {
@@ -4029,7 +3948,7 @@ type GrantTrustRequest struct {
 
 func (x *GrantTrustRequest) Reset() {
 	*x = GrantTrustRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[45]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4041,7 +3960,7 @@ func (x *GrantTrustRequest) String() string {
 func (*GrantTrustRequest) ProtoMessage() {}
 
 func (x *GrantTrustRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[45]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4054,7 +3973,7 @@ func (x *GrantTrustRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantTrustRequest.ProtoReflect.Descriptor instead.
 func (*GrantTrustRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GrantTrustRequest) GetFencedNodes() []string {
@@ -4101,7 +4020,7 @@ type TrustDisksRequest struct {
 
 func (x *TrustDisksRequest) Reset() {
 	*x = TrustDisksRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[46]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4113,7 +4032,7 @@ func (x *TrustDisksRequest) String() string {
 func (*TrustDisksRequest) ProtoMessage() {}
 
 func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[46]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4126,7 +4045,7 @@ func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksRequest.ProtoReflect.Descriptor instead.
 func (*TrustDisksRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TrustDisksRequest) GetNode() string {
@@ -4172,7 +4091,7 @@ type TrustDisksResponse struct {
 
 func (x *TrustDisksResponse) Reset() {
 	*x = TrustDisksResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[47]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4184,7 +4103,7 @@ func (x *TrustDisksResponse) String() string {
 func (*TrustDisksResponse) ProtoMessage() {}
 
 func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[47]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4197,7 +4116,7 @@ func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksResponse.ProtoReflect.Descriptor instead.
 func (*TrustDisksResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TrustDisksResponse) GetNodes() []string {
@@ -4239,7 +4158,7 @@ type InstallMapRequest struct {
 
 func (x *InstallMapRequest) Reset() {
 	*x = InstallMapRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[48]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4251,7 +4170,7 @@ func (x *InstallMapRequest) String() string {
 func (*InstallMapRequest) ProtoMessage() {}
 
 func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[48]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4264,7 +4183,7 @@ func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapRequest.ProtoReflect.Descriptor instead.
 func (*InstallMapRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *InstallMapRequest) GetEncodedMap() []byte {
@@ -4289,7 +4208,7 @@ type InstallMapResponse struct {
 
 func (x *InstallMapResponse) Reset() {
 	*x = InstallMapResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[49]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4301,7 +4220,7 @@ func (x *InstallMapResponse) String() string {
 func (*InstallMapResponse) ProtoMessage() {}
 
 func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[49]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4314,7 +4233,7 @@ func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapResponse.ProtoReflect.Descriptor instead.
 func (*InstallMapResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 // PaymentStatus describes the money that is in no key. Amounts stop at the largest int64.
@@ -4340,7 +4259,7 @@ type PaymentStatus struct {
 
 func (x *PaymentStatus) Reset() {
 	*x = PaymentStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[50]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4352,7 +4271,7 @@ func (x *PaymentStatus) String() string {
 func (*PaymentStatus) ProtoMessage() {}
 
 func (x *PaymentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[50]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4365,7 +4284,7 @@ func (x *PaymentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentStatus.ProtoReflect.Descriptor instead.
 func (*PaymentStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PaymentStatus) GetHoldCount() int64 {
@@ -4485,12 +4404,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"changeable\x12 \n" +
 	"\vdescription\x18\x04 \x01(\tR\vdescription\";\n" +
 	"\vSettingList\x12,\n" +
-	"\bsettings\x18\x01 \x03(\v2\x10.wqkv.v1.SettingR\bsettings\"Y\n" +
-	"\n" +
-	"OldFormUse\x12\x12\n" +
-	"\x04form\x18\x01 \x01(\tR\x04form\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\x12!\n" +
-	"\fidle_seconds\x18\x03 \x01(\x01R\vidleSeconds\"\x14\n" +
+	"\bsettings\x18\x01 \x03(\v2\x10.wqkv.v1.SettingR\bsettings\"\x14\n" +
 	"\x12GetNodeInfoRequest\"\xe8\x04\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -4600,7 +4514,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\fleaders_only\x18\x02 \x01(\bR\vleadersOnly\x12\x1f\n" +
 	"\vevent_limit\x18\x03 \x01(\rR\n" +
 	"eventLimit\x12(\n" +
-	"\x10include_hot_keys\x18\x04 \x01(\bR\x0eincludeHotKeys\"\xa2\t\n" +
+	"\x10include_hot_keys\x18\x04 \x01(\bR\x0eincludeHotKeys\"\xf6\b\n" +
 	"\n" +
 	"NodeStatus\x12%\n" +
 	"\x04info\x18\x01 \x01(\v2\x11.wqkv.v1.NodeInfoR\x04info\x12,\n" +
@@ -4625,7 +4539,6 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\fsuppressions\x18\x11 \x03(\v2\x14.wqkv.v1.SuppressionR\fsuppressions\x129\n" +
 	"\rblocked_moves\x18\x12 \x03(\v2\x14.wqkv.v1.BlockedMoveR\fblockedMoves\x12)\n" +
 	"\x10awaits_witnesses\x18\x19 \x01(\bR\x0fawaitsWitnesses\x120\n" +
-	"\told_forms\x18( \x03(\v2\x13.wqkv.v1.OldFormUseR\boldForms\x120\n" +
 	"\aarchive\x18) \x01(\v2\x16.wqkv.v1.ArchiveStatusR\aarchive\x12E\n" +
 	"\x11unavailable_files\x18* \x03(\v2\x18.wqkv.v1.UnavailableFileR\x10unavailableFiles\x12)\n" +
 	"\x04disk\x18+ \x01(\v2\x15.wqkv.v1.DiskForecastR\x04disk\x12/\n" +
@@ -4634,7 +4547,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"hot_shards\x18- \x03(\v2\x14.wqkv.v1.RequestRateR\thotShards\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x91\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b(\x10)\"\x91\x01\n" +
 	"\x17GetClusterStatusRequest\x12%\n" +
 	"\x0einclude_shards\x18\x01 \x01(\bR\rincludeShards\x12%\n" +
 	"\x0einclude_events\x18\x02 \x01(\bR\rincludeEvents\x12(\n" +
@@ -4680,7 +4593,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x05reach\x18+ \x01(\tR\x05reach\x12#\n" +
 	"\runheard_peers\x18, \x03(\tR\funheardPeers\x12\x1d\n" +
 	"\n" +
-	"is_drained\x18- \x01(\bR\tisDrained\"\xb5\f\n" +
+	"is_drained\x18- \x01(\bR\tisDrained\"\x89\f\n" +
 	"\rClusterStatus\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x1d\n" +
 	"\n" +
@@ -4706,8 +4619,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\bpayments\x18\x13 \x01(\v2\x16.wqkv.v1.PaymentStatusR\bpayments\x129\n" +
 	"\rblocked_moves\x18\x14 \x03(\v2\x14.wqkv.v1.BlockedMoveR\fblockedMoves\x12\x1f\n" +
 	"\vapi_version\x18( \x01(\rR\n" +
-	"apiVersion\x120\n" +
-	"\told_forms\x18) \x03(\v2\x13.wqkv.v1.OldFormUseR\boldForms\x12\x1b\n" +
+	"apiVersion\x12\x1b\n" +
 	"\tread_only\x18* \x01(\bR\breadOnly\x120\n" +
 	"\aarchive\x18+ \x01(\v2\x16.wqkv.v1.ArchiveStatusR\aarchive\x122\n" +
 	"\x15shards_lacking_copies\x18, \x03(\rR\x13shardsLackingCopies\x12E\n" +
@@ -4722,7 +4634,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\bhot_keys\x182 \x03(\v2\x14.wqkv.v1.RequestRateR\ahotKeys\x123\n" +
 	"\n" +
 	"hot_shards\x183 \x03(\v2\x14.wqkv.v1.RequestRateR\thotShards\x121\n" +
-	"\x15hot_keys_are_filtered\x184 \x01(\bR\x12hotKeysAreFiltered\"Q\n" +
+	"\x15hot_keys_are_filtered\x184 \x01(\bR\x12hotKeysAreFilteredJ\x04\b)\x10*\"Q\n" +
 	"\tPartition\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12.\n" +
 	"\x13serving_shard_count\x18\x02 \x01(\rR\x11servingShardCount\":\n" +
@@ -4878,7 +4790,7 @@ func file_wqkv_v1_admin_proto_rawDescGZIP() []byte {
 	return file_wqkv_v1_admin_proto_rawDescData
 }
 
-var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*ClusterSettings)(nil),         // 0: wqkv.v1.ClusterSettings
 	(*GetImportGrantsRequest)(nil),  // 1: wqkv.v1.GetImportGrantsRequest
@@ -4891,172 +4803,169 @@ var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*SetSettingsRequest)(nil),      // 8: wqkv.v1.SetSettingsRequest
 	(*Setting)(nil),                 // 9: wqkv.v1.Setting
 	(*SettingList)(nil),             // 10: wqkv.v1.SettingList
-	(*OldFormUse)(nil),              // 11: wqkv.v1.OldFormUse
-	(*GetNodeInfoRequest)(nil),      // 12: wqkv.v1.GetNodeInfoRequest
-	(*NodeInfo)(nil),                // 13: wqkv.v1.NodeInfo
-	(*InitRequest)(nil),             // 14: wqkv.v1.InitRequest
-	(*InitResponse)(nil),            // 15: wqkv.v1.InitResponse
-	(*Member)(nil),                  // 16: wqkv.v1.Member
-	(*ShardStatus)(nil),             // 17: wqkv.v1.ShardStatus
-	(*PeerHealth)(nil),              // 18: wqkv.v1.PeerHealth
-	(*Suppression)(nil),             // 19: wqkv.v1.Suppression
-	(*BlockedMove)(nil),             // 20: wqkv.v1.BlockedMove
-	(*GetNodeStatusRequest)(nil),    // 21: wqkv.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),              // 22: wqkv.v1.NodeStatus
-	(*GetClusterStatusRequest)(nil), // 23: wqkv.v1.GetClusterStatusRequest
-	(*NodeSummary)(nil),             // 24: wqkv.v1.NodeSummary
-	(*ClusterStatus)(nil),           // 25: wqkv.v1.ClusterStatus
-	(*Partition)(nil),               // 26: wqkv.v1.Partition
-	(*CriticalZone)(nil),            // 27: wqkv.v1.CriticalZone
-	(*ShowShardRequest)(nil),        // 28: wqkv.v1.ShowShardRequest
-	(*ReweightRequest)(nil),         // 29: wqkv.v1.ReweightRequest
-	(*AddNodesRequest)(nil),         // 30: wqkv.v1.AddNodesRequest
-	(*AdmitNodeRequest)(nil),        // 31: wqkv.v1.AdmitNodeRequest
-	(*AdmitNodeResponse)(nil),       // 32: wqkv.v1.AdmitNodeResponse
-	(*DrainNodeRequest)(nil),        // 33: wqkv.v1.DrainNodeRequest
-	(*RemoveNodeRequest)(nil),       // 34: wqkv.v1.RemoveNodeRequest
-	(*ReplaceNodeRequest)(nil),      // 35: wqkv.v1.ReplaceNodeRequest
-	(*MembershipResponse)(nil),      // 36: wqkv.v1.MembershipResponse
-	(*SetFaultRequest)(nil),         // 37: wqkv.v1.SetFaultRequest
-	(*DurationRange)(nil),           // 38: wqkv.v1.DurationRange
-	(*SetFaultResponse)(nil),        // 39: wqkv.v1.SetFaultResponse
-	(*GetShardDigestsRequest)(nil),  // 40: wqkv.v1.GetShardDigestsRequest
-	(*ShardDigest)(nil),             // 41: wqkv.v1.ShardDigest
-	(*GetShardDigestsResponse)(nil), // 42: wqkv.v1.GetShardDigestsResponse
-	(*ClearLostStateRequest)(nil),   // 43: wqkv.v1.ClearLostStateRequest
-	(*ClearLostStateResponse)(nil),  // 44: wqkv.v1.ClearLostStateResponse
-	(*GrantTrustRequest)(nil),       // 45: wqkv.v1.GrantTrustRequest
-	(*TrustDisksRequest)(nil),       // 46: wqkv.v1.TrustDisksRequest
-	(*TrustDisksResponse)(nil),      // 47: wqkv.v1.TrustDisksResponse
-	(*InstallMapRequest)(nil),       // 48: wqkv.v1.InstallMapRequest
-	(*InstallMapResponse)(nil),      // 49: wqkv.v1.InstallMapResponse
-	(*PaymentStatus)(nil),           // 50: wqkv.v1.PaymentStatus
-	nil,                             // 51: wqkv.v1.SetSettingsRequest.ValuesEntry
-	nil,                             // 52: wqkv.v1.InitResponse.OmittedAddressesEntry
-	nil,                             // 53: wqkv.v1.NodeStatus.CountersEntry
-	nil,                             // 54: wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	nil,                             // 55: wqkv.v1.InstallMapRequest.AddressHintsEntry
-	(*durationpb.Duration)(nil),     // 56: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 57: google.protobuf.Timestamp
-	(*ArchiveStatus)(nil),           // 58: wqkv.v1.ArchiveStatus
-	(*IncompleteMember)(nil),        // 59: wqkv.v1.IncompleteMember
-	(*Load)(nil),                    // 60: wqkv.v1.Load
-	(*Event)(nil),                   // 61: wqkv.v1.Event
-	(*UnavailableFile)(nil),         // 62: wqkv.v1.UnavailableFile
-	(*DiskForecast)(nil),            // 63: wqkv.v1.DiskForecast
-	(*RequestRate)(nil),             // 64: wqkv.v1.RequestRate
+	(*GetNodeInfoRequest)(nil),      // 11: wqkv.v1.GetNodeInfoRequest
+	(*NodeInfo)(nil),                // 12: wqkv.v1.NodeInfo
+	(*InitRequest)(nil),             // 13: wqkv.v1.InitRequest
+	(*InitResponse)(nil),            // 14: wqkv.v1.InitResponse
+	(*Member)(nil),                  // 15: wqkv.v1.Member
+	(*ShardStatus)(nil),             // 16: wqkv.v1.ShardStatus
+	(*PeerHealth)(nil),              // 17: wqkv.v1.PeerHealth
+	(*Suppression)(nil),             // 18: wqkv.v1.Suppression
+	(*BlockedMove)(nil),             // 19: wqkv.v1.BlockedMove
+	(*GetNodeStatusRequest)(nil),    // 20: wqkv.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),              // 21: wqkv.v1.NodeStatus
+	(*GetClusterStatusRequest)(nil), // 22: wqkv.v1.GetClusterStatusRequest
+	(*NodeSummary)(nil),             // 23: wqkv.v1.NodeSummary
+	(*ClusterStatus)(nil),           // 24: wqkv.v1.ClusterStatus
+	(*Partition)(nil),               // 25: wqkv.v1.Partition
+	(*CriticalZone)(nil),            // 26: wqkv.v1.CriticalZone
+	(*ShowShardRequest)(nil),        // 27: wqkv.v1.ShowShardRequest
+	(*ReweightRequest)(nil),         // 28: wqkv.v1.ReweightRequest
+	(*AddNodesRequest)(nil),         // 29: wqkv.v1.AddNodesRequest
+	(*AdmitNodeRequest)(nil),        // 30: wqkv.v1.AdmitNodeRequest
+	(*AdmitNodeResponse)(nil),       // 31: wqkv.v1.AdmitNodeResponse
+	(*DrainNodeRequest)(nil),        // 32: wqkv.v1.DrainNodeRequest
+	(*RemoveNodeRequest)(nil),       // 33: wqkv.v1.RemoveNodeRequest
+	(*ReplaceNodeRequest)(nil),      // 34: wqkv.v1.ReplaceNodeRequest
+	(*MembershipResponse)(nil),      // 35: wqkv.v1.MembershipResponse
+	(*SetFaultRequest)(nil),         // 36: wqkv.v1.SetFaultRequest
+	(*DurationRange)(nil),           // 37: wqkv.v1.DurationRange
+	(*SetFaultResponse)(nil),        // 38: wqkv.v1.SetFaultResponse
+	(*GetShardDigestsRequest)(nil),  // 39: wqkv.v1.GetShardDigestsRequest
+	(*ShardDigest)(nil),             // 40: wqkv.v1.ShardDigest
+	(*GetShardDigestsResponse)(nil), // 41: wqkv.v1.GetShardDigestsResponse
+	(*ClearLostStateRequest)(nil),   // 42: wqkv.v1.ClearLostStateRequest
+	(*ClearLostStateResponse)(nil),  // 43: wqkv.v1.ClearLostStateResponse
+	(*GrantTrustRequest)(nil),       // 44: wqkv.v1.GrantTrustRequest
+	(*TrustDisksRequest)(nil),       // 45: wqkv.v1.TrustDisksRequest
+	(*TrustDisksResponse)(nil),      // 46: wqkv.v1.TrustDisksResponse
+	(*InstallMapRequest)(nil),       // 47: wqkv.v1.InstallMapRequest
+	(*InstallMapResponse)(nil),      // 48: wqkv.v1.InstallMapResponse
+	(*PaymentStatus)(nil),           // 49: wqkv.v1.PaymentStatus
+	nil,                             // 50: wqkv.v1.SetSettingsRequest.ValuesEntry
+	nil,                             // 51: wqkv.v1.InitResponse.OmittedAddressesEntry
+	nil,                             // 52: wqkv.v1.NodeStatus.CountersEntry
+	nil,                             // 53: wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	nil,                             // 54: wqkv.v1.InstallMapRequest.AddressHintsEntry
+	(*durationpb.Duration)(nil),     // 55: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 56: google.protobuf.Timestamp
+	(*ArchiveStatus)(nil),           // 57: wqkv.v1.ArchiveStatus
+	(*IncompleteMember)(nil),        // 58: wqkv.v1.IncompleteMember
+	(*Load)(nil),                    // 59: wqkv.v1.Load
+	(*Event)(nil),                   // 60: wqkv.v1.Event
+	(*UnavailableFile)(nil),         // 61: wqkv.v1.UnavailableFile
+	(*DiskForecast)(nil),            // 62: wqkv.v1.DiskForecast
+	(*RequestRate)(nil),             // 63: wqkv.v1.RequestRate
 }
 var file_wqkv_v1_admin_proto_depIdxs = []int32{
-	56, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
-	56, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
-	56, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
-	56, // 3: wqkv.v1.ClusterSettings.history_retention:type_name -> google.protobuf.Duration
-	57, // 4: wqkv.v1.ArchiveFileCopy.sent_before:type_name -> google.protobuf.Timestamp
-	57, // 5: wqkv.v1.DropArchiveFileResponse.sent_before:type_name -> google.protobuf.Timestamp
-	51, // 6: wqkv.v1.SetSettingsRequest.values:type_name -> wqkv.v1.SetSettingsRequest.ValuesEntry
+	55, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
+	55, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
+	55, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
+	55, // 3: wqkv.v1.ClusterSettings.history_retention:type_name -> google.protobuf.Duration
+	56, // 4: wqkv.v1.ArchiveFileCopy.sent_before:type_name -> google.protobuf.Timestamp
+	56, // 5: wqkv.v1.DropArchiveFileResponse.sent_before:type_name -> google.protobuf.Timestamp
+	50, // 6: wqkv.v1.SetSettingsRequest.values:type_name -> wqkv.v1.SetSettingsRequest.ValuesEntry
 	9,  // 7: wqkv.v1.SettingList.settings:type_name -> wqkv.v1.Setting
 	0,  // 8: wqkv.v1.InitRequest.settings:type_name -> wqkv.v1.ClusterSettings
 	0,  // 9: wqkv.v1.InitResponse.settings:type_name -> wqkv.v1.ClusterSettings
-	52, // 10: wqkv.v1.InitResponse.omitted_addresses:type_name -> wqkv.v1.InitResponse.OmittedAddressesEntry
-	27, // 11: wqkv.v1.InitResponse.critical_zones:type_name -> wqkv.v1.CriticalZone
-	16, // 12: wqkv.v1.ShardStatus.members:type_name -> wqkv.v1.Member
-	16, // 13: wqkv.v1.ShardStatus.previous_members:type_name -> wqkv.v1.Member
-	50, // 14: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
-	58, // 15: wqkv.v1.ShardStatus.archive:type_name -> wqkv.v1.ArchiveStatus
-	59, // 16: wqkv.v1.ShardStatus.incomplete_members:type_name -> wqkv.v1.IncompleteMember
-	13, // 17: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
-	17, // 18: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
-	18, // 19: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
-	53, // 20: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
-	60, // 21: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
-	61, // 22: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
-	19, // 23: wqkv.v1.NodeStatus.suppressions:type_name -> wqkv.v1.Suppression
-	20, // 24: wqkv.v1.NodeStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
-	11, // 25: wqkv.v1.NodeStatus.old_forms:type_name -> wqkv.v1.OldFormUse
-	58, // 26: wqkv.v1.NodeStatus.archive:type_name -> wqkv.v1.ArchiveStatus
-	62, // 27: wqkv.v1.NodeStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
-	63, // 28: wqkv.v1.NodeStatus.disk:type_name -> wqkv.v1.DiskForecast
-	64, // 29: wqkv.v1.NodeStatus.hot_keys:type_name -> wqkv.v1.RequestRate
-	64, // 30: wqkv.v1.NodeStatus.hot_shards:type_name -> wqkv.v1.RequestRate
-	60, // 31: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
-	19, // 32: wqkv.v1.NodeSummary.suppressions:type_name -> wqkv.v1.Suppression
-	58, // 33: wqkv.v1.NodeSummary.archive:type_name -> wqkv.v1.ArchiveStatus
-	63, // 34: wqkv.v1.NodeSummary.disk:type_name -> wqkv.v1.DiskForecast
-	0,  // 35: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
-	24, // 36: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
-	17, // 37: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
-	60, // 38: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
-	61, // 39: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
-	50, // 40: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
-	20, // 41: wqkv.v1.ClusterStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
-	11, // 42: wqkv.v1.ClusterStatus.old_forms:type_name -> wqkv.v1.OldFormUse
-	58, // 43: wqkv.v1.ClusterStatus.archive:type_name -> wqkv.v1.ArchiveStatus
-	62, // 44: wqkv.v1.ClusterStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
-	27, // 45: wqkv.v1.ClusterStatus.critical_zones:type_name -> wqkv.v1.CriticalZone
-	26, // 46: wqkv.v1.ClusterStatus.partitions:type_name -> wqkv.v1.Partition
-	64, // 47: wqkv.v1.ClusterStatus.hot_keys:type_name -> wqkv.v1.RequestRate
-	64, // 48: wqkv.v1.ClusterStatus.hot_shards:type_name -> wqkv.v1.RequestRate
-	16, // 49: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
-	27, // 50: wqkv.v1.MembershipResponse.critical_zones:type_name -> wqkv.v1.CriticalZone
-	56, // 51: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
-	56, // 52: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
-	54, // 53: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	38, // 54: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
-	38, // 55: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
-	56, // 56: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
-	56, // 57: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
-	41, // 58: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
-	55, // 59: wqkv.v1.InstallMapRequest.address_hints:type_name -> wqkv.v1.InstallMapRequest.AddressHintsEntry
-	56, // 60: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
-	12, // 61: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
-	14, // 62: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
-	21, // 63: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
-	23, // 64: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
-	28, // 65: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
-	29, // 66: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
-	30, // 67: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
-	31, // 68: wqkv.v1.Admin.AdmitNode:input_type -> wqkv.v1.AdmitNodeRequest
-	33, // 69: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
-	34, // 70: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
-	35, // 71: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
-	7,  // 72: wqkv.v1.Admin.GetSettings:input_type -> wqkv.v1.GetSettingsRequest
-	8,  // 73: wqkv.v1.Admin.SetSettings:input_type -> wqkv.v1.SetSettingsRequest
-	1,  // 74: wqkv.v1.Admin.GetImportGrants:input_type -> wqkv.v1.GetImportGrantsRequest
-	37, // 75: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
-	40, // 76: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
-	43, // 77: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
-	45, // 78: wqkv.v1.Admin.GrantTrust:input_type -> wqkv.v1.GrantTrustRequest
-	46, // 79: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
-	3,  // 80: wqkv.v1.Admin.CheckArchiveFile:input_type -> wqkv.v1.CheckArchiveFileRequest
-	5,  // 81: wqkv.v1.Admin.DropArchiveFile:input_type -> wqkv.v1.DropArchiveFileRequest
-	48, // 82: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
-	13, // 83: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
-	15, // 84: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
-	22, // 85: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
-	25, // 86: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
-	17, // 87: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
-	17, // 88: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
-	36, // 89: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
-	32, // 90: wqkv.v1.Admin.AdmitNode:output_type -> wqkv.v1.AdmitNodeResponse
-	36, // 91: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
-	36, // 92: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
-	36, // 93: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
-	10, // 94: wqkv.v1.Admin.GetSettings:output_type -> wqkv.v1.SettingList
-	10, // 95: wqkv.v1.Admin.SetSettings:output_type -> wqkv.v1.SettingList
-	2,  // 96: wqkv.v1.Admin.GetImportGrants:output_type -> wqkv.v1.ImportGrants
-	39, // 97: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
-	42, // 98: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
-	44, // 99: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
-	47, // 100: wqkv.v1.Admin.GrantTrust:output_type -> wqkv.v1.TrustDisksResponse
-	47, // 101: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
-	4,  // 102: wqkv.v1.Admin.CheckArchiveFile:output_type -> wqkv.v1.ArchiveFileCopy
-	6,  // 103: wqkv.v1.Admin.DropArchiveFile:output_type -> wqkv.v1.DropArchiveFileResponse
-	49, // 104: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
-	83, // [83:105] is the sub-list for method output_type
-	61, // [61:83] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	51, // 10: wqkv.v1.InitResponse.omitted_addresses:type_name -> wqkv.v1.InitResponse.OmittedAddressesEntry
+	26, // 11: wqkv.v1.InitResponse.critical_zones:type_name -> wqkv.v1.CriticalZone
+	15, // 12: wqkv.v1.ShardStatus.members:type_name -> wqkv.v1.Member
+	15, // 13: wqkv.v1.ShardStatus.previous_members:type_name -> wqkv.v1.Member
+	49, // 14: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	57, // 15: wqkv.v1.ShardStatus.archive:type_name -> wqkv.v1.ArchiveStatus
+	58, // 16: wqkv.v1.ShardStatus.incomplete_members:type_name -> wqkv.v1.IncompleteMember
+	12, // 17: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
+	16, // 18: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
+	17, // 19: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
+	52, // 20: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
+	59, // 21: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
+	60, // 22: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
+	18, // 23: wqkv.v1.NodeStatus.suppressions:type_name -> wqkv.v1.Suppression
+	19, // 24: wqkv.v1.NodeStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
+	57, // 25: wqkv.v1.NodeStatus.archive:type_name -> wqkv.v1.ArchiveStatus
+	61, // 26: wqkv.v1.NodeStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
+	62, // 27: wqkv.v1.NodeStatus.disk:type_name -> wqkv.v1.DiskForecast
+	63, // 28: wqkv.v1.NodeStatus.hot_keys:type_name -> wqkv.v1.RequestRate
+	63, // 29: wqkv.v1.NodeStatus.hot_shards:type_name -> wqkv.v1.RequestRate
+	59, // 30: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
+	18, // 31: wqkv.v1.NodeSummary.suppressions:type_name -> wqkv.v1.Suppression
+	57, // 32: wqkv.v1.NodeSummary.archive:type_name -> wqkv.v1.ArchiveStatus
+	62, // 33: wqkv.v1.NodeSummary.disk:type_name -> wqkv.v1.DiskForecast
+	0,  // 34: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
+	23, // 35: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
+	16, // 36: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
+	59, // 37: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
+	60, // 38: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
+	49, // 39: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	19, // 40: wqkv.v1.ClusterStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
+	57, // 41: wqkv.v1.ClusterStatus.archive:type_name -> wqkv.v1.ArchiveStatus
+	61, // 42: wqkv.v1.ClusterStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
+	26, // 43: wqkv.v1.ClusterStatus.critical_zones:type_name -> wqkv.v1.CriticalZone
+	25, // 44: wqkv.v1.ClusterStatus.partitions:type_name -> wqkv.v1.Partition
+	63, // 45: wqkv.v1.ClusterStatus.hot_keys:type_name -> wqkv.v1.RequestRate
+	63, // 46: wqkv.v1.ClusterStatus.hot_shards:type_name -> wqkv.v1.RequestRate
+	15, // 47: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
+	26, // 48: wqkv.v1.MembershipResponse.critical_zones:type_name -> wqkv.v1.CriticalZone
+	55, // 49: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
+	55, // 50: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
+	53, // 51: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	37, // 52: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
+	37, // 53: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
+	55, // 54: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
+	55, // 55: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
+	40, // 56: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
+	54, // 57: wqkv.v1.InstallMapRequest.address_hints:type_name -> wqkv.v1.InstallMapRequest.AddressHintsEntry
+	55, // 58: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
+	11, // 59: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
+	13, // 60: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
+	20, // 61: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
+	22, // 62: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
+	27, // 63: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
+	28, // 64: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
+	29, // 65: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
+	30, // 66: wqkv.v1.Admin.AdmitNode:input_type -> wqkv.v1.AdmitNodeRequest
+	32, // 67: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
+	33, // 68: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
+	34, // 69: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
+	7,  // 70: wqkv.v1.Admin.GetSettings:input_type -> wqkv.v1.GetSettingsRequest
+	8,  // 71: wqkv.v1.Admin.SetSettings:input_type -> wqkv.v1.SetSettingsRequest
+	1,  // 72: wqkv.v1.Admin.GetImportGrants:input_type -> wqkv.v1.GetImportGrantsRequest
+	36, // 73: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
+	39, // 74: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
+	42, // 75: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
+	44, // 76: wqkv.v1.Admin.GrantTrust:input_type -> wqkv.v1.GrantTrustRequest
+	45, // 77: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
+	3,  // 78: wqkv.v1.Admin.CheckArchiveFile:input_type -> wqkv.v1.CheckArchiveFileRequest
+	5,  // 79: wqkv.v1.Admin.DropArchiveFile:input_type -> wqkv.v1.DropArchiveFileRequest
+	47, // 80: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
+	12, // 81: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
+	14, // 82: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
+	21, // 83: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
+	24, // 84: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
+	16, // 85: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
+	16, // 86: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
+	35, // 87: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
+	31, // 88: wqkv.v1.Admin.AdmitNode:output_type -> wqkv.v1.AdmitNodeResponse
+	35, // 89: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
+	35, // 90: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
+	35, // 91: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
+	10, // 92: wqkv.v1.Admin.GetSettings:output_type -> wqkv.v1.SettingList
+	10, // 93: wqkv.v1.Admin.SetSettings:output_type -> wqkv.v1.SettingList
+	2,  // 94: wqkv.v1.Admin.GetImportGrants:output_type -> wqkv.v1.ImportGrants
+	38, // 95: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
+	41, // 96: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
+	43, // 97: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
+	46, // 98: wqkv.v1.Admin.GrantTrust:output_type -> wqkv.v1.TrustDisksResponse
+	46, // 99: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
+	4,  // 100: wqkv.v1.Admin.CheckArchiveFile:output_type -> wqkv.v1.ArchiveFileCopy
+	6,  // 101: wqkv.v1.Admin.DropArchiveFile:output_type -> wqkv.v1.DropArchiveFileResponse
+	48, // 102: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
+	81, // [81:103] is the sub-list for method output_type
+	59, // [59:81] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_admin_proto_init() }
@@ -5067,11 +4976,11 @@ func file_wqkv_v1_admin_proto_init() {
 	file_wqkv_v1_archive_proto_init()
 	file_wqkv_v1_kv_proto_init()
 	file_wqkv_v1_monitoring_proto_init()
-	file_wqkv_v1_admin_proto_msgTypes[28].OneofWrappers = []any{
+	file_wqkv_v1_admin_proto_msgTypes[27].OneofWrappers = []any{
 		(*ShowShardRequest_Key)(nil),
 		(*ShowShardRequest_Shard)(nil),
 	}
-	file_wqkv_v1_admin_proto_msgTypes[29].OneofWrappers = []any{
+	file_wqkv_v1_admin_proto_msgTypes[28].OneofWrappers = []any{
 		(*ReweightRequest_Key)(nil),
 		(*ReweightRequest_Shard)(nil),
 	}
@@ -5081,7 +4990,7 @@ func file_wqkv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wqkv_v1_admin_proto_rawDesc), len(file_wqkv_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   56,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

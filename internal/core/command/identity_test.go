@@ -34,7 +34,7 @@ func TestFirstSendOfWriteNeedsVersion5(t *testing.T) {
 
 func TestRequestIDIgnoresFirstSend(t *testing.T) {
 	write := Command{Kind: Delete, Key: sampleKey, RequestID: sampleID, FirstSentMs: 5}
-	if write.GetMinVersion() != protocol.Oldest || PeekIdentityMs(write.AppendTo(nil)) != sampleID.UnixMilli() {
+	if write.GetMinVersion() != protocol.Version4 || PeekIdentityMs(write.AppendTo(nil)) != sampleID.UnixMilli() {
 		t.Errorf("the write needs version %d, and has the timestamp %d", write.GetMinVersion(), PeekIdentityMs(write.AppendTo(nil)))
 	}
 }

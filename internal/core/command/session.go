@@ -26,7 +26,7 @@ const (
 	SessionRelay SessionFlags = 1 << iota
 	// SessionPing marks a request with no command. The result has StatusOK and MapVersion.
 	SessionPing
-	// SessionOldForm carries Command.IsOldForm to the node's oldapi.Gate. It needs protocol version 5.
+	// SessionOldForm is how a frontend of commit cc1d362a marks a gRPC or JSON request in a form from before api_version 5. A node refuses it.
 	SessionOldForm
 
 	// KnownSessionFlags is the set of flags of this protocol version.

@@ -40,7 +40,7 @@ func (c *paymentCluster) repeatCaptureAcrossExpiry(hold command.Command) {
 
 func TestClosingByRequestIDDoesNotDenyCaptureAtItsExpiry(t *testing.T) {
 	t.Parallel()
-	for version := protocol.Oldest; version <= protocol.Latest; version++ {
+	for version := protocol.Version4; version <= protocol.Latest; version++ {
 		for _, requestRetention := range []time.Duration{retention, time.Hour} {
 			t.Run(fmt.Sprint("version ", version, " retention ", requestRetention), func(t *testing.T) {
 				c := startPaymentClusterAt(t, version)

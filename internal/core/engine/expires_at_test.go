@@ -189,7 +189,7 @@ func TestHoldThatWasDueAtBackupIsNotCapturedBesideSlowClocks(t *testing.T) {
 func TestTimeUntilRestoreCountsForCaptureAndNotForExpiry(t *testing.T) {
 	t.Parallel()
 	const timeout, restoreDelay = time.Minute, 40 * time.Second
-	for version := protocol.Oldest; version <= protocol.Latest; version++ {
+	for version := protocol.Version4; version <= protocol.Latest; version++ {
 		t.Run(fmt.Sprint("backup of version ", version), func(t *testing.T) {
 			c := startPaymentClusterAt(t, version)
 			deadline := c.Now + timeout

@@ -59,7 +59,7 @@ func TestDatedKeysLeaveMemoryAndAreSettledAfterRebootBesideDeadNodes(t *testing.
 
 func TestUndatedKeysAreKeptAfterRebootBesideDeadNodes(t *testing.T) {
 	t.Parallel()
-	for version := protocol.Oldest; version <= protocol.Latest; version++ {
+	for version := protocol.Version4; version <= protocol.Latest; version++ {
 		c := startPaymentClusterAt(t, version)
 		leader := c.rebootBesideDeadNodes(-2 * time.Minute)
 		resolve := c.buildResolve("applied", c.getUnixMs())

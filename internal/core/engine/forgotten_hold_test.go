@@ -11,7 +11,7 @@ import (
 
 // runAtEachVersion runs test on a cluster of each supported protocol version.
 func runAtEachVersion(t *testing.T, test func(t *testing.T, c *paymentCluster)) {
-	for version := protocol.Oldest; version <= protocol.Latest; version++ {
+	for version := protocol.Version4; version <= protocol.Latest; version++ {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { test(t, startPaymentClusterAt(t, version)) })
 	}
 }

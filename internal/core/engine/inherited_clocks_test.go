@@ -186,7 +186,7 @@ func TestCallersClockCountsAfterInheritedBoundHasDrifted(t *testing.T) {
 func TestSalvageAfterLongOutageRevivesNoHold(t *testing.T) {
 	t.Parallel()
 	const outage = 24 * time.Hour
-	for _, version := range []protocol.Version{protocol.Oldest, protocol.Latest} {
+	for _, version := range []protocol.Version{protocol.Version4, protocol.Latest} {
 		for _, clockError := range []time.Duration{0, time.Hour} {
 			t.Run(fmt.Sprintf("version %d, clock error %v", version, clockError), func(t *testing.T) {
 				c := startPaymentClusterAt(t, version)

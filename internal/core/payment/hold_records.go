@@ -4,8 +4,6 @@ package payment
 // clocks, so it never expires early. Its expires_at never rises, so the time until the restore admits no late Capture.
 
 import (
-	"slices"
-
 	"bunting.example/wqkv/internal/core/outcome"
 	"bunting.example/wqkv/internal/core/stateformat"
 )
@@ -39,11 +37,6 @@ func (s *View) YieldHoldRecords(yield func(stateformat.Record) bool, options Rec
 			restarted.expiresAtMs = limit.expiresAtMs
 		}
 	})
-}
-
-// HasHoldWithFirstSend reports whether an open hold has a first_sent_at, which format version 4 cannot store.
-func (s *View) HasHoldWithFirstSend() bool {
-	return slices.ContainsFunc(s.holds, func(open *hold) bool { return open.FirstSentMs != 0 })
 }
 
 // IsUndatedHold reports whether r is a client's hold without expires_at.

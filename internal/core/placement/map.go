@@ -69,7 +69,7 @@ func DeriveNodeID(name string) quorum.NodeID {
 
 // Supports reports whether every connected node understands version. m may be nil: a node without a map cannot tell.
 func (m *Map) Supports(version protocol.Version) bool {
-	return m != nil && max(m.ProtocolVersion, protocol.Oldest) >= version
+	return m != nil && max(m.ProtocolVersion, protocol.Version4) >= version
 }
 
 // HasInitialPlacement reports that no node has joined or left since init, so that Shards is that of version 1.

@@ -20,7 +20,7 @@ const (
 
 // The values of Settings.APIVersion.
 const (
-	// OldAPIVersion also accepts the forms of requests in package oldapi.
+	// OldAPIVersion is that of a cluster from protocol version 4, until its operator has chosen an idempotency retention.
 	OldAPIVersion    = 4
 	LatestAPIVersion = 5
 )

@@ -35,7 +35,6 @@ func TestFirstSendIsRequiredOnceKeysMayBeForgotten(t *testing.T) {
 		{[]string{"idempotency_retention=23h --confirm"}, true},
 		{[]string{unlimited, "idempotency_retention=8760h --confirm"}, true},
 		{[]string{finite, "idempotency_retention=unlimited"}, true},
-		{[]string{finite, "api_version=4", "api_version=5"}, true},
 		{[]string{unlimited, "require_first_sent_at=true"}, true},
 	} {
 		current := buildSettingsMap(t, protocol.Version4).RaiseProtocolVersion(protocol.Version5)

@@ -36,12 +36,15 @@ const (
 var settingTable = []Setting{
 	{
 		Name:        "api_version",
-		Description: "4 also accepts the old forms of requests; set 5 once no client sends them",
+		Description: "4 in a cluster from protocol version 4, until its idempotency_retention is chosen",
 		GetValue:    func(m *Map) any { return m.GetAPIVersion() },
 		minVersion:  protocol.Version5,
-		setValue: func(settings *Settings, text string) (err error) {
-			settings.APIVersion, err = parseCount(text, OldAPIVersion, LatestAPIVersion)
-			return err
+		setValue: func(settings *Settings, text string) error {
+			if text != strconv.Itoa(LatestAPIVersion) {
+				return fmt.Errorf("value is %.64q, expected %d: this release accepts no earlier forms of requests", text, LatestAPIVersion)
+			}
+			settings.APIVersion = LatestAPIVersion
+			return nil
 		},
 	},
 	{

@@ -33,7 +33,7 @@ func TestOnlyNewClusterHasLatestAPIVersion(t *testing.T) {
 
 func TestEveryChangeableSettingIsEncoded(t *testing.T) {
 	values := map[string]string{
-		"api_version": "4", "max_concurrent_moves": "0", "rebuild_delay": "1h30m0s", "read_only": "true",
+		"api_version": "5", "max_concurrent_moves": "0", "rebuild_delay": "1h30m0s", "read_only": "true",
 		"idempotency_retention": "720h0m0s", "request_retention": "1h0m0s", "require_first_sent_at": "true",
 		"history_retention": "48h0m0s",
 	}
@@ -65,8 +65,8 @@ func TestInvalidSettingsAreRefused(t *testing.T) {
 		version                   protocol.Version
 		name, value, expectedText string
 	}{
-		{protocol.Version5, "api_version", "6", "expected 4 to 5"},
-		{protocol.Version5, "api_version", "", "expected 4 to 5"},
+		{protocol.Version5, "api_version", "6", "expected 5"},
+		{protocol.Version5, "api_version", "4", "no earlier forms"},
 		{protocol.Version5, "max_concurrent_moves", "-1", "expected 0 to 16"},
 		{protocol.Version5, "rebuild_delay", "0s", "positive duration"},
 		{protocol.Version5, "rebuild_delay", "90", "positive duration"},

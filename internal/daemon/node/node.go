@@ -27,7 +27,6 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/shard"
 	"bunting.example/wqkv/internal/daemon/fault"
-	"bunting.example/wqkv/internal/daemon/oldapi"
 	"bunting.example/wqkv/internal/daemon/storage"
 	"bunting.example/wqkv/internal/network/identity"
 	"bunting.example/wqkv/internal/network/poll"
@@ -88,7 +87,6 @@ type Node struct {
 	stateCopies stateCopyLimits
 	archive     archiveHost
 	traffic     trafficCounters
-	oldForms    oldapi.Gate
 	statusLimit *semaphore.Weighted
 	// freeSpace is the last measurement of watchResources, or nil.
 	freeSpace atomic.Pointer[engine.FreeSpace]

@@ -2,8 +2,6 @@ package node
 
 import (
 	"sync/atomic"
-
-	"bunting.example/wqkv/internal/daemon/oldapi"
 )
 
 // FrameCount counts frames and their payload bytes.
@@ -51,6 +49,3 @@ func (n *Node) GetTraffic() Traffic {
 		ClientSessions:    int(n.traffic.clientSessions.Load()),
 	}
 }
-
-// ListOldFormUses returns the requests that the node has accepted and that api_version 5 would refuse.
-func (n *Node) ListOldFormUses() []oldapi.Use { return n.oldForms.ListUses() }

@@ -37,8 +37,8 @@ func (n *Node) GetRequiredVersion() protocol.Version {
 }
 
 // getMinPeerVersion returns the protocol version that the nodes of a cluster with clusterMap need.
-// Under a map below protocol.Oldest this binary logs commands of protocol.Oldest all the same. A peer of
-// that version would pass them on to the older nodes that it accepts, so only peers of this release are safe.
+// Under a map below protocol.Oldest, a peer of that version still accepts the nodes and clients that this
+// binary refuses, and would pass their entries and requests on. So only peers of this release are safe.
 func getMinPeerVersion(clusterMap *placement.Map) protocol.Version {
 	if clusterMap.ProtocolVersion < protocol.Oldest {
 		return protocol.Oldest + 1

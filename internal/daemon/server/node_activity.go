@@ -20,9 +20,6 @@ func (s *server) addActivity(ctx context.Context, status *wqkvv1.NodeStatus, eve
 		RefusedWritesPerSecond: float64(load.RefusedWriteCount) / seconds,
 		Reads:                  convertHistogram(&load.Reads, seconds), Writes: convertHistogram(&load.Writes, seconds),
 	}
-	for _, use := range s.node.ListOldFormUses() {
-		status.OldForms = append(status.OldForms, &wqkvv1.OldFormUse{Form: use.Form, Count: use.Count, IdleSeconds: use.IdleTime.Seconds()})
-	}
 	if eventLimit == 0 {
 		return nil
 	}

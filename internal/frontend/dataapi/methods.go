@@ -100,7 +100,10 @@ func buildPutCommand(request *wqkvv1.PutRequest) (command.Command, error) {
 	if err == nil && valueCount != 1 {
 		err = errors.New("exactly one of value, binary_value and balance is required; an empty value must be explicit")
 	}
-	put.IsOldForm = isDecodedDecimal(request.Value)
+	if err == nil && isDecodedDecimal(request.Value) {
+		err = errors.New(`value is bytes whose base64 is a decimal number, as from "value": "1250" in grpcurl: ` +
+			`use balance to store the number, or binary_value for these bytes`)
+	}
 	return put, err
 }
 

@@ -47,9 +47,10 @@ func buildDebit(request debitRequest, minBalance *int64) (command.Command, error
 }
 
 func buildTransferCommand(request *wqkvv1.TransferRequest) (command.Command, error) {
-	transfer, err := buildDebit(request, request.MinBalance)
-	transfer.IsOldForm = transfer.Transfer.HoldTimeoutMs != 0
-	return transfer, err
+	if request.HoldTimeout != nil { //nolint:staticcheck // ignoring the deprecated field would deliver the money at once
+		return command.Command{}, errors.New("a Transfer has no hold_timeout: call Hold to open a hold")
+	}
+	return buildDebit(request, request.MinBalance)
 }
 
 func buildTransferResponse(result *command.Result) *wqkvv1.TransferResponse {
@@ -84,9 +85,8 @@ func convertExpiresAt(result *command.Result) *timestamppb.Timestamp {
 
 func buildCaptureCommand(request *wqkvv1.CaptureRequest) (command.Command, error) {
 	capture, err := buildWrite(command.Capture, request.From, request)
-	capture.IsOldForm = request.Amount == nil && request.CaptureAll == nil && len(request.LegAmounts) == 0
 	if err == nil {
-		err = capture.SetCapturedAmounts(request.Amount, request.LegAmounts, request.GetCaptureAll() || capture.IsOldForm)
+		err = capture.SetCapturedAmounts(request.Amount, request.LegAmounts, request.GetCaptureAll())
 	}
 	return capture, err
 }

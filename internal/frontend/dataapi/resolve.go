@@ -14,15 +14,10 @@ var writeOneof = new(wqkvv1.ResolveRequest).ProtoReflect().Descriptor().Oneofs()
 
 // buildResolveCommand parses the write as its own method does, so that both have one fingerprint.
 //
-//nolint:staticcheck // the deprecated fields are the old form
+//nolint:staticcheck // the deprecated fields are refused
 func buildResolveCommand(request *wqkvv1.ResolveRequest) (command.Command, error) {
 	hasOldField := request.Key != "" || request.RequestId != "" || request.IdempotencyKey != "" || request.FirstSentAt != nil
 	field := request.ProtoReflect().WhichOneof(writeOneof)
-	if field == nil && hasOldField {
-		resolve, err := buildWrite(command.Resolve, request.Key, request)
-		resolve.IsOldForm = true
-		return resolve, err
-	}
 	if field == nil || hasOldField {
 		return command.Command{}, errors.New(`expected the original write and no other field, as in {"transfer": {...}}`)
 	}

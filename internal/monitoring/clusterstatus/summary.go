@@ -15,7 +15,7 @@ import (
 func (v *View) Summarize(includeShards bool) *wqkvv1.ClusterStatus {
 	summary := &wqkvv1.ClusterStatus{
 		ClusterName: v.clusterMap.ClusterName, ClusterId: v.clusterMap.ClusterID, MapVersion: v.clusterMap.Version, Nodes: v.summarizeNodes(),
-		ProtocolVersion: uint32(v.clusterMap.ProtocolVersion), ApiVersion: uint32(v.clusterMap.GetAPIVersion()), OldForms: v.sumOldForms(),
+		ProtocolVersion: uint32(v.clusterMap.ProtocolVersion), ApiVersion: uint32(v.clusterMap.GetAPIVersion()),
 		ReadOnly: v.clusterMap.IsReadOnly, HasCriticalZones: true,
 	}
 	summary.Load, summary.Events = sumLoads(summary.Nodes), v.mergeEvents()

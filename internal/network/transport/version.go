@@ -17,7 +17,7 @@ func NegotiateVersion(header http.Header) (protocol.Version, error) {
 	offered, err := strconv.ParseUint(header.Get(versionHeader), 10, 64)
 	if err != nil || offered < uint64(protocol.Oldest) {
 		return 0, fmt.Errorf("the protocol version is no longer supported: header %s is %.8q, expected at least %d; "+
-			"upgrade the older client or cluster to commit ef65440 or later", versionHeader, header.Get(versionHeader), protocol.Oldest)
+			"upgrade the older client or cluster to commit cc1d362a or later", versionHeader, header.Get(versionHeader), protocol.Oldest)
 	}
 	return protocol.Version(min(offered, uint64(protocol.Latest))), nil
 }

@@ -23,7 +23,7 @@ func TestBothEndsUseTheLowerVersion(t *testing.T) {
 		expected protocol.Version
 	}{
 		{nil, protocol.Latest},
-		{http.Header{versionHeader: {"4"}}, protocol.Version4},
+		{http.Header{versionHeader: {"5"}}, protocol.Version5},
 		{http.Header{versionHeader: {"257"}}, protocol.Latest},
 	} {
 		conn, _, err := Dialer{}.Dial(t.Context(), server.Listener.Addr().String(), "/", test.header)
@@ -37,7 +37,7 @@ func TestBothEndsUseTheLowerVersion(t *testing.T) {
 	}
 }
 
-func TestEitherEndRefusesVersion1(t *testing.T) {
+func TestEitherEndRefusesVersionsBeforeOldest(t *testing.T) {
 	accept := func(writer http.ResponseWriter, request *http.Request) { _, _ = Accept(writer, request, nil) }
 	for name, test := range map[string]struct {
 		handler http.HandlerFunc
@@ -45,6 +45,7 @@ func TestEitherEndRefusesVersion1(t *testing.T) {
 	}{
 		"client without the header": {accept, http.Header{versionHeader: nil}},
 		"client that offers 1":      {accept, http.Header{versionHeader: {"1"}}},
+		"client that offers 4":      {accept, http.Header{versionHeader: {"4"}}},
 		"server without the header": {func(writer http.ResponseWriter, _ *http.Request) {
 			writer.Header().Set("Upgrade", Protocol)
 			writer.WriteHeader(http.StatusSwitchingProtocols)

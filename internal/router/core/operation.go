@@ -72,7 +72,6 @@ type operationState struct {
 	creditSource         quorum.ShardID // of a credit, or of the read that probes its destination
 	isOverdue            bool           // see Options.IsOverdue
 	hasTwoCommits        bool           // the leader answers only after another shard has committed the credit
-	isOldForm            bool           // every attempt has command.SessionOldForm
 	mayWaitForFiles      bool           // a read whose duration says nothing about its node's other answers
 	isCostly             bool           // a read that may pass over a file, of which only its replica keeps the rest
 	startsWithRelay      bool           // attempts[0] is a relay that replaces the attempt on the leader
@@ -146,9 +145,6 @@ func (p *partition) send(op *operation, conn *Connection, role attemptRole, now 
 	request := command.SessionRequest{ID: uint64(p.buildAttemptID(op, index)), Shard: op.route.shard, Body: op.body}
 	if role.isRelayed() {
 		request.Flags = command.SessionRelay
-	}
-	if op.isOldForm {
-		request.Flags |= command.SessionOldForm
 	}
 	if !conn.enqueue(&request) {
 		return false

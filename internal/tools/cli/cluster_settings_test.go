@@ -10,7 +10,7 @@ import (
 func TestSettingsChangeOnEveryNode(t *testing.T) {
 	cluster := startTestCluster(t, 5)
 	requireSubstring(t, runCommand(t, exitSuccess, "settings").stdout, "rebuild_delay")
-	for _, arguments := range []string{"", "rebuild_delay", "api_version=4 api_version=5", "api_version=4 rebuild_delay=1", "shard_count=3"} {
+	for _, arguments := range []string{"", "rebuild_delay", "api_version=5 api_version=5", "api_version=4", "max_concurrent_moves=3 rebuild_delay=1", "shard_count=3"} {
 		runCommand(t, exitUsage, append([]string{"settings", "set"}, strings.Fields(arguments)...)...)
 	}
 	runCommand(t, exitSuccess, "settings", "set", "rebuild_delay=90s", "max_concurrent_moves=0")

@@ -61,17 +61,12 @@ func checkAdmissions(h *history, result *Result) {
 	}
 }
 
-// checkOldForms checks that api_version 4 accepts and counts each old form, and that api_version 5 refuses it.
-func checkOldForms(apiVersion uint32) func(*history, *Result) {
-	return func(h *history, result *Result) {
-		for _, probe := range h.OldForms {
-			if probe.ExpectedAPIVersion != apiVersion {
-				continue
-			}
-			result.Count++
-			if apiVersion == 4 && (probe.Code != "" || !probe.IsCounted) || apiVersion == 5 && probe.Code != "invalid_argument" {
-				result.addViolation("wrong answer to an old form: %+v", probe)
-			}
+// checkOldForms checks that each old form is refused.
+func checkOldForms(h *history, result *Result) {
+	for _, probe := range h.OldForms {
+		result.Count++
+		if probe.Code != "invalid_argument" {
+			result.addViolation("wrong answer to an old form: %+v", probe)
 		}
 	}
 }

@@ -74,7 +74,7 @@ func newFixture() *fixture {
 	}
 	f.BenchRestores = []record.BenchRestore{{}, {IsAtRest: true, HasFinalValues: true}}
 	f.Admissions = []record.AdmissionProbe{{IsReportedAsWaiting: true}}
-	f.OldForms = []record.OldFormProbe{{ExpectedAPIVersion: 4, IsCounted: true}, {ExpectedAPIVersion: 5, Code: "invalid_argument"}}
+	f.OldForms = []record.OldFormProbe{{Code: "invalid_argument"}}
 	f.getCall("read after put").IsDuringUpgrade = true
 	f.Phases = []record.Phase{{Name: "kill"}}
 	f.SlowDisks = []record.SlowDisks{{Interval: f.getCall("put").Interval, Delay: 10}}

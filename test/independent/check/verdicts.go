@@ -75,7 +75,7 @@ func Judge(source *record.Record) []Verdict {
 		{"Backup and restore", []*Result{run("restores", checkSnapshots(true)), run("repeats after a restore", checkRestoredIdentities)}},
 		{"Cluster identity", []*Result{run("foreign clusters", checkForeignCluster), registers}},
 		{"Upgrade", []*Result{run("calls during an upgrade", checkUpgrade), registers, balances}},
-		{"API version", []*Result{run("accepted old forms", checkOldForms(4)), run("refused old forms", checkOldForms(5))}},
+		{"API version", []*Result{run("refused old forms", checkOldForms)}},
 		{"Benchmarks", []*Result{run("wallet operations", checkBenchReports("wallet")), run("merchant operations", checkBenchReports("merchant")),
 			run("payments operations", checkBenchReports("payments")), run("restored benchmarks", checkBenchRestores)}},
 		{"Interfaces", interfaces},

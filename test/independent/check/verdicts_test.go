@@ -185,11 +185,7 @@ var corruptionsByCheck = map[string]map[string]corruption{
 		"joins by itself":   func(f *fixture) { f.Admissions[0].IsStarted = true },
 		"not in the status": func(f *fixture) { f.Admissions[0].IsReportedAsWaiting = false },
 	},
-	"accepted old forms": {
-		"refused before the setting": func(f *fixture) { f.OldForms[0].Code = "invalid_argument" },
-		"not counted":                func(f *fixture) { f.OldForms[0].IsCounted = false },
-	},
-	"refused old forms":   {"accepted after the setting": func(f *fixture) { f.OldForms[1].Code = "" }},
+	"refused old forms":   {"accepted": func(f *fixture) { f.OldForms[0].Code = "" }},
 	"wallet operations":   {"inconclusive": func(f *fixture) { f.BenchReports[0].IsVerified = false }},
 	"merchant operations": {"wrong answer": func(f *fixture) { f.BenchReports[1].Violations = []string{"stale read"} }},
 	"payments operations": {"inconclusive": func(f *fixture) { f.BenchReports[2].IsVerified = false }},

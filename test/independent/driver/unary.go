@@ -35,7 +35,7 @@ func (invoke Unary) Send(ctx context.Context, r record.Request) record.Response 
 	return convertMessage(response.ProtoReflect())
 }
 
-// UseOldAPI returns a driver that sends the forms of API version 4, as the released proxy needs.
+// UseOldAPI returns a driver that sends the forms of API version 4, as the releases before cc1d362a need.
 func (invoke Unary) UseOldAPI() Unary {
 	return func(ctx context.Context, method string, request, response proto.Message) record.Response {
 		switch request := request.(type) {
@@ -46,23 +46,6 @@ func (invoke Unary) UseOldAPI() Unary {
 		}
 		return invoke(ctx, method, request, response)
 	}
-}
-
-// ResolveByKey is a Driver that sends each Resolve in the form of API version 4.
-type ResolveByKey struct{ Unary }
-
-// Send implements Driver.
-func (d ResolveByKey) Send(ctx context.Context, r record.Request) record.Response {
-	if r.Method != record.Resolve {
-		return d.Unary.Send(ctx, r)
-	}
-	var response api.ResolveResponse
-	//nolint:staticcheck // The deprecated fields are the subject.
-	request := &api.ResolveRequest{Key: r.Key, RequestId: r.RequestID, IdempotencyKey: r.IdempotencyKey}
-	if failure := d.Unary(ctx, "Resolve", request, &response); failure.Code != "" {
-		return failure
-	}
-	return convertMessage(response.ProtoReflect())
 }
 
 // ReadKeys implements BatchReader.

@@ -33,7 +33,7 @@ var (
 
 	buildDirectory string
 	buildCheckout  = sync.OnceValues(func() (string, error) { return cluster.BuildCheckout(repositoryRoot, buildDirectory) })
-	buildRelease   = sync.OnceValues(func() (string, error) { return cluster.BuildRelease(repositoryRoot, "ef65440", buildDirectory) })
+	buildRelease   = sync.OnceValues(func() (string, error) { return cluster.BuildRelease(repositoryRoot, "cc1d362a", buildDirectory) })
 )
 
 func TestMain(m *testing.M) {

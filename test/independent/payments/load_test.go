@@ -39,7 +39,7 @@ type workload struct {
 	cancelFeeds context.CancelFunc
 }
 
-// startWorkload requires protocol version 5, history and the default asset.
+// startWorkload requires protocol version 6, history and the default asset.
 func startWorkload(c *testCluster) *workload {
 	w := &workload{testCluster: c, keyNames: map[string][]string{}, record: Record{Keys: map[string]*Key{}}}
 	for _, asset := range []string{defaultAsset, "EUR"} {

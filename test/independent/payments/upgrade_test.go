@@ -53,24 +53,24 @@ func TestUpgrade(t *testing.T) {
 		c.runCommand("put", key, "100", "--timeout", "1m")
 	}
 	for _, identity := range []string{"captured", "voided"} {
-		c.runCommand("transfer", "alice", "shop", "20", "--hold-timeout", "1h", "--idempotency-key", identity, "--timeout", "1m")
+		c.runCommand("hold", "alice", "shop", "20", "--hold-timeout", "1h", "--idempotency-key", identity, "--timeout", "1m")
 	}
 
 	members := c.ShuffleMembers()
 	c.restartWith(current, members[1:])
 	c.Binary = current
-	c.requireCommandError("version 5", "transfer", "alice", "shop", "1", "alice", "fees", "1", "--idempotency-key", "checkout")
-	c.requireCommandError("version 5", "account", "create", "early", "--asset", defaultAsset)
+	c.requireCommandError("version 6", "transfer", "alice", "shop", "1", "alice", "fees", "1", "--idempotency-key", "checkout")
+	c.requireCommandError("version 6", "account", "create", "early", "--asset", defaultAsset)
 	c.restartWith(current, members[:1])
 	c.waitUntil(func() error {
 		for _, node := range members {
-			if status, err := node.GetClusterStatus(t.Context()); err != nil || status.ProtocolVersion < 5 {
+			if status, err := node.GetClusterStatus(t.Context()); err != nil || status.ProtocolVersion < 6 {
 				return errors.Join(err, fmt.Errorf("%s has protocol version %d", node.Name, status.ProtocolVersion))
 			}
 		}
 		return nil
 	})
-	c.runCommand("settings", "set", "default_asset="+defaultAsset, "history_retention=24h", "api_version=5", "idempotency_retention=unlimited")
+	c.runCommand("settings", "set", "default_asset="+defaultAsset, "history_retention=24h")
 	if answer := c.convertToAccount("alice", "EUR", nil); answer.Reason != "not_empty" {
 		t.Fatalf("the conversion of a key with holds to another asset got %+v, expected not_empty", answer)
 	}

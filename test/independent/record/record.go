@@ -75,10 +75,8 @@ type BenchRestore struct {
 
 // OldFormProbe is a request in a form that api_version 5 refuses.
 type OldFormProbe struct {
-	Form, Node         string
-	ExpectedAPIVersion uint32
-	Code               string // Empty if the request was accepted.
-	IsCounted          bool   // The cluster status listed the form afterward.
+	Form, Node string
+	Code       string // Empty if the request was accepted.
 }
 
 // AdmissionProbe describes a member that had run for seconds with an empty directory, without rejoin-cluster-id.

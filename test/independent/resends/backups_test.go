@@ -59,9 +59,9 @@ func TestBackupsDuringMaintenance(t *testing.T) {
 
 func TestBackupsDuringUpgrade(t *testing.T) {
 	runWithReplicas(t, onlyInFullRun, func(t *testing.T, replicaCount int) {
-		c, l := startReleasedCluster(t, "ef65440", replicaCount)
+		c, l := startReleasedCluster(t, "cc1d362a", replicaCount)
 		directories := c.backUpDuring(func() {
-			c.upgradeNodes(c.Binary, 5)
+			c.upgradeNodes(c.Binary, 6)
 			time.Sleep(time.Second)
 		})
 		l.verifyBackups(directories[max(0, len(directories)-8):])

@@ -23,7 +23,7 @@ var (
 	outputDirectory  = flag.String("output", "", "directory that keeps each test's record and logs (default: a temporary one)")
 
 	// releasedCommits has the release with protocol version i+1 at index i.
-	releasedCommits = []string{"2b31e5e", "8f30b3f", "6a4e5e2", "ef65440"}
+	releasedCommits = []string{"2b31e5e", "8f30b3f", "6a4e5e2", "ef65440", "cc1d362a"}
 
 	buildDirectory  string
 	buildCheckout   = sync.OnceValues(func() (string, error) { return cluster.BuildCheckout(repositoryRoot, buildDirectory) })

@@ -99,7 +99,7 @@ func (s *releasedState) verifyOn(l *ledger) {
 
 // finishUpgrade takes the last steps of docs/upgrading.md, and then restores a backup of the result.
 func (s *releasedState) finishUpgrade() {
-	s.waitForProtocolVersion(5)
+	s.waitForProtocolVersion(6)
 	s.runCommand("settings", "set", "api_version=5", "idempotency_retention=unlimited", "history_retention=24h")
 	s.useNewAPI()
 	s.runCommand("backup", s.getPath("upgraded"), "--max-pause", "0s")
@@ -145,17 +145,22 @@ func TestDirectoriesAndBackupsOfEveryRelease(t *testing.T) {
 func TestRollingUpgradesFromEveryRelease(t *testing.T) {
 	runWithReleases(t, func(s *releasedState) {
 		s.ledger.runUnderLoad(func() {
-			for version := s.protocolVersion + 1; version <= len(releasedCommits); version++ {
+			for version := s.protocolVersion + 1; version <= 4; version++ {
 				s.upgradeNodes(getBinary(s.t, releaseBuilders[releasedCommits[version-1]]), uint32(version))
 			}
-			// Steps 2 to 4 of the procedure, with the rollback that they allow.
-			s.restartWithVersionLimit(s.Binary, "4")
-			s.waitForProtocolVersion(4)
-			s.restartWithVersionLimit(getBinary(s.t, releaseBuilders["ef65440"]), "4")
 		})
 		s.ledger.verify()
 		s.ledger.allowsForgetting = s.protocolVersion < 4
-		s.ledger.runUnderLoad(func() { s.restartWithVersionLimit(s.Binary, "5") })
+		previous := getBinary(s.t, releaseBuilders["cc1d362a"])
+		s.ledger.runUnderLoad(func() { s.upgradeNodes(previous, 5) })
+		s.useNewAPI()
+		s.ledger.runUnderLoad(func() {
+			// Steps 2 to 4 of the procedure, with the rollback that they allow.
+			s.restartWithVersionLimit(s.Binary, "5")
+			s.waitForProtocolVersion(5)
+			s.restartWithVersionLimit(previous, "5")
+			s.restartWithVersionLimit(s.Binary, "6")
+		})
 		s.finishUpgrade()
 	})
 }

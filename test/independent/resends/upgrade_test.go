@@ -16,6 +16,9 @@ func startReleasedCluster(t *testing.T, commit string, replicaCount int) (*testC
 	c := startCluster(t, config)
 	c.Binary = getBinary(t, buildCheckout)
 	c.runsFirstRelease = commit == releasedCommits[0]
+	if commit == "cc1d362a" {
+		c.useNewAPI()
+	}
 	l := c.openLedger("payments")
 	l.writePayments(400)
 	return c, l
@@ -39,12 +42,18 @@ func (c *testCluster) useNewAPI() {
 	c.connectTargets()
 }
 
+// upgradeFromVersion4 goes through commit cc1d362a, the only release that accepts both the old and the new forms of requests.
+func upgradeFromVersion4(c *testCluster, l *ledger) {
+	l.runUnderLoad(func() { c.upgradeNodes(getBinary(c.t, releaseBuilders["cc1d362a"]), 5) })
+	c.useNewAPI()
+	l.runUnderLoad(func() { c.upgradeNodes(getBinary(c.t, buildCheckout), 6) })
+}
+
 // upgradeToUnlimitedRetention also restores an incremental backup of the result.
 func upgradeToUnlimitedRetention(c *testCluster, l *ledger) (restored *testCluster) {
-	l.runUnderLoad(func() { c.upgradeNodes(getBinary(c.t, buildCheckout), 5) })
+	upgradeFromVersion4(c, l)
 	c.requireCommandError("idempotency_retention", "settings", "set", "api_version=5")
 	c.runCommand("settings", "set", "api_version=5", "idempotency_retention=unlimited")
-	c.useNewAPI()
 	c.runCommand("backup", c.getPath("full"))
 	l.writePayments(200)
 	cluster.KillNodes(c.ListMembers())
@@ -80,8 +89,7 @@ func TestUpgradeFromSecondRelease(t *testing.T) {
 func TestUpgradeToFiniteRetention(t *testing.T) {
 	runWithReplicas(t, 5, func(t *testing.T, replicaCount int) {
 		c, l := startReleasedCluster(t, "ef65440", replicaCount)
-		l.runUnderLoad(func() { c.upgradeNodes(getBinary(t, buildCheckout), 5) })
-		c.useNewAPI()
+		upgradeFromVersion4(c, l)
 		l.writePayments(200)
 		c.runCommand("settings", "set", "api_version=5", "idempotency_retention=24h")
 		l.isAlwaysDated = true

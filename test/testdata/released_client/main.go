@@ -56,8 +56,7 @@ func incrementTwice(store *client.Client, key string, expected int64) error {
 	return nil
 }
 
-func expectOutcome(store *client.Client, key, idempotencyKey string, expected client.Outcome) error {
-	request := client.ResolveRequest{Key: key, IdempotencyKey: idempotencyKey, FirstSentAt: startTime}
+func expectOutcome(store *client.Client, request client.TransferRequest, expected client.Outcome) error {
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
 	resolved, err := store.Resolve(ctx, request)
@@ -66,7 +65,7 @@ func expectOutcome(store *client.Client, key, idempotencyKey string, expected cl
 		resolved, err = store.Resolve(ctx, request)
 	}
 	if err != nil || resolved.Outcome != expected {
-		return fmt.Errorf("Resolve of %s returned %+v, error %v; expected %s", idempotencyKey, resolved, err, expected)
+		return fmt.Errorf("Resolve of %s returned %+v, error %v; expected %s", request.IdempotencyKey, resolved, err, expected)
 	}
 	return nil
 }
@@ -74,7 +73,8 @@ func expectOutcome(store *client.Client, key, idempotencyKey string, expected cl
 // transferOnce moves 1 between two keys beside key, in every other round through a hold, and resolves it. The destination then has round+1.
 func transferOnce(store *client.Client, key string, round int64) error {
 	ctx := context.Background()
-	request := client.TransferRequest{From: "source/" + key, To: "destination/" + key, Amount: 1, IdempotencyKey: fmt.Sprint("order-", round)}
+	request := client.TransferRequest{From: "source/" + key, To: "destination/" + key, Amount: 1, IdempotencyKey: fmt.Sprint("order-", round), FirstSentAt: startTime}
+	send := store.Transfer
 	if round == 0 {
 		for side, balance := range map[string]int64{request.From: 1 << 30, request.To: 0} {
 			if _, err := store.Add(ctx, client.AddRequest{Key: side, Delta: balance, Create: true}); err != nil {
@@ -83,19 +83,22 @@ func transferOnce(store *client.Client, key string, round int64) error {
 		}
 	} else if round%2 == 1 {
 		request.HoldTimeout = time.Hour
+		send = store.Hold
 	}
-	result, err := store.Transfer(ctx, request)
+	result, err := send(ctx, request)
 	if err != nil || !result.Applied || result.Balance != 1<<30-round-1 {
 		return fmt.Errorf("Transfer %d returned %+v, error %v", round, result, err)
 	}
-	if err := expectOutcome(store, request.From, request.IdempotencyKey, client.OutcomeApplied); err != nil {
+	if err := expectOutcome(store, request, client.OutcomeApplied); err != nil {
 		return err
 	}
 	if request.HoldTimeout != 0 {
-		if err := expectOutcome(store, request.From, fmt.Sprint("unsent-", round), client.OutcomeCanceled); err != nil {
+		unsent := request
+		unsent.IdempotencyKey = fmt.Sprint("unsent-", round)
+		if err := expectOutcome(store, unsent, client.OutcomeCanceled); err != nil {
 			return err
 		}
-		if captured, err := store.Capture(ctx, client.CaptureRequest{From: request.From, IdempotencyKey: request.IdempotencyKey}); err != nil || !captured.Applied {
+		if captured, err := store.Capture(ctx, client.CaptureRequest{From: request.From, IdempotencyKey: request.IdempotencyKey, CaptureAll: true}); err != nil || !captured.Applied {
 			return fmt.Errorf("Capture %d returned %+v, error %v", round, captured, err)
 		}
 	}

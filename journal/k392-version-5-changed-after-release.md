@@ -1,0 +1,15 @@
+# K392: version 5 changed after its release
+
+**Found by** an independent model-run review of the commit after `cc1d362a`.
+
+**How it showed.** No data directory, node, Go client or command of `cc1d362a` worked with that commit: each failed with `decode cluster map: malformed encoding`.
+Behind that, the two would have applied every hold differently.
+
+**Cause.** The commit was written while version 5 was unreleased, and the upgrade tests compared it only with `ef65440`.
+
+**Fix.** Every difference belongs to protocol version 6. [Its journal](version-6.md) has the options and the list.
+
+**Cost.** Until its raise, a cluster has no shared read rounds and no credit channel, and so about the CPU time of `cc1d362a`. The `backup` of that release is refused afterward.
+A node encodes each page of changes again for a client of version 5. The request path has a few more comparisons.
+
+**Tests.** `TestLogsOfVersion5ReplayAsReleased` with the mutants in `mutants_version6_test.go`, the fixture `payments-5`, and the upgrade tests, which now start from `cc1d362a`.
