@@ -158,10 +158,14 @@ func convertExpiresAt(result *command.Result) time.Time {
 func buildWriteResult(result *command.Result, kind command.Kind, id command.RequestID) WriteResult {
 	reason := Reason(result.GetRejection())
 	hasValue := kind == command.Put && reason == ReasonVersionMismatch && result.Version != 0
+	var value []byte
+	if kind == command.Put { // the Value of a payment's result encodes its failed leg
+		value = normalizeValue(result.Value, hasValue)
+	}
 	return WriteResult{
 		ExpiresAt: convertExpiresAt(result), FailedLegIndex: result.GetFailedLegIndex(), Refunded: kind == command.Transfer && result.IsRefunded(),
 		Applied: result.Status == command.StatusOK, Reason: reason,
-		Version: result.Version, Value: normalizeValue(result.Value, hasValue), Balance: result.Balance, RequestID: RequestID(id),
+		Version: result.Version, Value: value, Balance: result.Balance, RequestID: RequestID(id),
 	}
 }
 

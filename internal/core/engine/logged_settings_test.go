@@ -133,3 +133,37 @@ func TestRolledBackMapRecoversTheSettingsOfAShard(t *testing.T) {
 		})
 	}
 }
+
+func TestLeaderWithOlderMapUsesConfirmedDefaultAsset(t *testing.T) {
+	t.Parallel()
+	c := startSettingsCluster(t)
+	c.convertToAccount(destinationLeader, c.to)
+	hold := c.buildPayment(command.Transfer, "a")
+	hold.Transfer.HoldTimeoutMs = time.Hour.Milliseconds()
+	c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK)
+	c.setSetting("default_asset", "USD", destinationLeader)
+	hasPendingSettings := func() bool {
+		status, _ := c.nodes[destinationLeader].engine.GetShardStatus(destinationShard)
+		return status.HasPendingSettings
+	}
+	if !hasPendingSettings() {
+		t.Fatal("the leader confirms a default_asset that it has not committed")
+	}
+	c.WaitUntil("default_asset is committed", func() bool { return !hasPendingSettings() })
+	c.crash(destinationLeader)
+	capture := c.submitByKey(1, c.buildPayment(command.Capture, "a"))
+	credit := c.takeCredit()
+	var answer command.Result
+	c.WaitUntil("a leader with the older map answers the credit", func() bool {
+		for _, id := range []quorum.NodeID{1, 3, 4, 5} {
+			answer = c.WaitForResult(c.SubmitToShard(id, destinationShard, credit.Command))
+			if answer.Status.IsDefinite() {
+				return true
+			}
+		}
+		return false
+	})
+	credit.complete(answer)
+	c.ExpectStatus(capture, command.StatusOK)
+	c.expectBalances(3, "70", "130")
+}

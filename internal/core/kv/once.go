@@ -45,6 +45,9 @@ func (s *Store) applyWriteOnce(write *entry, version uint64, result *command.Res
 		outcome.RefuseReuse(request, result)
 	case isPending:
 		s.payments.ReportTransfer(digest.Identity, payment.RelationSame, result)
+	case first.Reason == command.ReasonCanceled && request.Kind == command.UpdateAccount:
+		// Its Version is that of the rules, so the key's would be wrong.
+		*result = command.Result{Status: command.StatusRejected, Reason: first.Reason}
 	case first.Reason == command.ReasonCanceled || first.Reason != command.ReasonNone && request.Kind == command.Put:
 		location := s.keys.FindKey(keyHash, request.Key)
 		result.Reason = first.Reason

@@ -115,3 +115,14 @@ func TestOnlyRefundedRejectionChangesVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestCanceledUpdateReportsNoRulesVersion(t *testing.T) {
+	c := startCluster(t)
+	update := kvtest.WithKey("a", command.UpdateAccountArguments{Rules: command.RuleChanges{DebitsBlocked: new(true)}}.BuildCommand([]byte("alice")))
+	for _, request := range []command.Command{update.BuildResolve(), update} {
+		result := c.ExpectOutcome(request, "canceled")
+		if result.Version != 0 {
+			t.Fatalf("the %v reports the rules version %d, expected 0", request.Kind, result.Version)
+		}
+	}
+}

@@ -203,3 +203,12 @@ func TestRestoreFinishesPaymentsAtEveryStep(t *testing.T) {
 		}
 	}
 }
+
+func TestRejectedCaptureNamesFirstLegOfKeyAlsoWithAmountZero(t *testing.T) {
+	c, hold := openHold(t)
+	c.UpdateAccount("shop", command.RuleChanges{CreditsBlocked: new(true)})
+	result := c.ExpectPayment(buildCapture(t, hold, 0, 20, 2), "destination_credits_blocked")
+	if result.GetFailedLegIndex() != 0 {
+		t.Fatalf("failed_leg_index is %d, expected 0", result.GetFailedLegIndex())
+	}
+}

@@ -292,3 +292,14 @@ func TestLimitsRefuseWithoutOutcome(t *testing.T) {
 		t.Fatalf("the idle ledger keeps %d bytes", memoryBytes)
 	}
 }
+
+func TestDeferredCreditWithSeveralLegsNamesItsPayer(t *testing.T) {
+	c := startCluster(t)
+	voted := collectVotes(t, c, kvtest.BuildPayment("a", 0, leg("alice", "shop", 1), leg("bob", "plain", 10)), false)
+	c.PutValue("plain", "text")
+	c.ExpectPayment(voted, "applied")
+	page, err := new(c.Execute(command.ListHoldsArguments{Limit: 2}.BuildCommand([]byte("plain")))).GetHoldPage()
+	if err != nil || len(page.Holds) != 1 || string(page.Holds[0].Legs[0].To) != "bob" {
+		t.Fatalf("the holds are %+v (%v), expected one deferred refund with the counterparty bob", page, err)
+	}
+}

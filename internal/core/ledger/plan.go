@@ -34,6 +34,8 @@ type Party struct {
 	IsPayer bool
 	// legSet has a bit for each leg that names the key.
 	legSet uint16
+	// firstLegIndex stays if a capture removes that leg from legSet.
+	firstLegIndex uint8
 }
 
 // Plan has the legs of a payment, summed by key. It aliases the keys that it was built from.
@@ -75,7 +77,7 @@ func (p *Plan) addToParty(key []byte, legIndex int, isPayer bool) bool {
 	}
 	party := &p.parties[index]
 	if index == p.partyCount {
-		*party = Party{Key: key, IsPayer: isPayer}
+		*party = Party{Key: key, IsPayer: isPayer, firstLegIndex: uint8(legIndex)}
 		p.partyCount++
 	}
 	amount := p.legs[legIndex].Amount
@@ -142,7 +144,7 @@ func (p *Plan) BuildPrepare(index int) command.PrepareArguments {
 }
 
 // GetFirstLegIndex returns the first leg that names the key of p.
-func (p *Party) GetFirstLegIndex() uint8 { return uint8(bits.TrailingZeros16(p.legSet)) }
+func (p *Party) GetFirstLegIndex() uint8 { return p.firstLegIndex }
 
 // DescribeLegs returns the fields of a record of history for the party at index. legs is valid until the next call on s.
 func (s *State) DescribeLegs(plan *Plan, index int) (counterparty, legs []byte) {

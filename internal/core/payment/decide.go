@@ -122,6 +122,11 @@ func (s *State) ApplyFinish(request *command.Command, keyHash, version, snapshot
 	if amount > 0 {
 		credit := debit{From: request.Key, To: cause.Counterparty, Amount: amount}
 		credit.KeyHash = keyHash
+		// A deferred refund has one counterparty. As for a hold with several legs, it is that of the key's first leg.
+		legs := command.DecodeKeyLegs(cause.Legs)
+		if len(legs) > 0 {
+			credit.To = legs[0].Counterparty
+		}
 		s.returnAmount(&credit, amount, version, 0, &cause)
 	}
 }

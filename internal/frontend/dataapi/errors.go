@@ -63,6 +63,10 @@ func newInvalidError(format string, arguments ...any) *connect.Error {
 	return ConvertRouterError(&router.Error{Status: command.StatusInvalid, Message: fmt.Sprintf(format, arguments...)})
 }
 
+func newDeniedError(format string, arguments ...any) *connect.Error {
+	return ConvertRouterError(&router.Error{Status: command.StatusDenied, Message: fmt.Sprintf(format, arguments...)})
+}
+
 func newOverloadError(format string, arguments ...any) *connect.Error {
 	message := "overloaded: " + fmt.Sprintf(format, arguments...)
 	return ConvertRouterError(&router.Error{Status: command.StatusExhausted, Refusal: command.RefusalOverload, Message: message})

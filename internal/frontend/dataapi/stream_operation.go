@@ -90,7 +90,7 @@ func (s *operationStarter) decodeOperation(encoded []byte) (streamOperation, com
 	field := operation.methodField
 	method := streamMethods[field]
 	if method.role > security.RoleRead && !s.stream.canWrite {
-		return operation, command.Command{}, newError(connect.CodePermissionDenied, "%s requires role %s", method.name, method.role)
+		return operation, command.Command{}, newDeniedError("%s requires role %s", method.name, method.role)
 	}
 	if s.requests[field] == nil {
 		s.requests[field] = method.newRequest()

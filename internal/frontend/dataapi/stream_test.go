@@ -100,6 +100,15 @@ func TestReadRoleCannotWriteThroughAStream(t *testing.T) {
 	}
 }
 
+func TestStreamDenialForRoleHasReason(t *testing.T) {
+	f := newFixture(t, security.RoleRead)
+	results := f.executeOperations(t, &wqkvv1.StreamRequest{Operations: []*wqkvv1.StreamOperation{buildAddOperation(1, "key")}})
+	reason := results[1].GetError().GetReason()
+	if reason != "PERMISSION_DENIED" {
+		t.Fatalf("the reason is %q, expected PERMISSION_DENIED", reason)
+	}
+}
+
 func TestStalledOperationTimesOutAlone(t *testing.T) {
 	f := newFixture(t, security.RoleWrite)
 	for _, node := range f.cluster.ListReplicas("stalled") {
