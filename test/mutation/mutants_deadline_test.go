@@ -74,7 +74,7 @@ func init() {
 		},
 		{
 			name: "backup_omits_expires_at", file: "core/payment/hold_records.go",
-			original: "restarted.expiresAtMs = limit.expiresAtMs", replacement: "",
+			original: "restarted.expiresAtMs = cmp.Or(", replacement: "_ = cmp.Or(",
 			testPackage: "core/engine", testName: "TestClocksAtBackupChangeNoRestoredHold",
 		},
 		{

@@ -4,6 +4,8 @@ package payment
 // clocks, so it never expires early. Its expires_at never rises, so the time until the restore admits no late Capture.
 
 import (
+	"cmp"
+
 	"bunting.example/wqkv/internal/core/outcome"
 	"bunting.example/wqkv/internal/core/stateformat"
 )
@@ -31,10 +33,8 @@ func (s *View) YieldHoldRecords(yield func(stateformat.Record) bool, options Rec
 			restarted.legacyMarginMs = open.legacyMarginMs
 		case options.OmitsExpiresAt:
 			restarted.legacyMarginMs = s.computeMarginMs(open, limit, restarted.timeoutMs, options)
-		case open.expiresAtMs != 0:
-			restarted.expiresAtMs = s.clock.boundExpiresAtMs(open)
 		default:
-			restarted.expiresAtMs = limit.expiresAtMs
+			restarted.expiresAtMs = cmp.Or(s.clock.boundExpiresAtMs(open), limit.expiresAtMs)
 		}
 	})
 }
