@@ -3183,16 +3183,106 @@ func (*AdmitNodeResponse) Descriptor() ([]byte, []int) {
 	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
-type DrainNodeRequest struct {
+type IdentifyNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *IdentifyNodeRequest) Reset() {
+	*x = IdentifyNodeRequest{}
+	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdentifyNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdentifyNodeRequest) ProtoMessage() {}
+
+func (x *IdentifyNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdentifyNodeRequest.ProtoReflect.Descriptor instead.
+func (*IdentifyNodeRequest) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *IdentifyNodeRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+type IdentifyNodeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdentifyNodeResponse) Reset() {
+	*x = IdentifyNodeResponse{}
+	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdentifyNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdentifyNodeResponse) ProtoMessage() {}
+
+func (x *IdentifyNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdentifyNodeResponse.ProtoReflect.Descriptor instead.
+func (*IdentifyNodeResponse) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *IdentifyNodeResponse) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+type DrainNodeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// From IdentifyNode. Zero means the newest node of that name.
+	NodeId        uint64 `protobuf:"fixed64,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3204,7 +3294,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[32]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3217,7 +3307,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -3227,16 +3317,25 @@ func (x *DrainNodeRequest) GetNode() string {
 	return ""
 }
 
+func (x *DrainNodeRequest) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
 type RemoveNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// As in DrainNodeRequest.
+	NodeId        uint64 `protobuf:"fixed64,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3248,7 +3347,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[33]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3261,7 +3360,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -3271,18 +3370,27 @@ func (x *RemoveNodeRequest) GetNode() string {
 	return ""
 }
 
+func (x *RemoveNodeRequest) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
 type ReplaceNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// host:port of the new node, which has a new name.
-	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// As in DrainNodeRequest.
+	NodeId        uint64 `protobuf:"fixed64,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3294,7 +3402,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[34]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3307,7 +3415,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReplaceNodeRequest) GetNode() string {
@@ -3322,6 +3430,13 @@ func (x *ReplaceNodeRequest) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *ReplaceNodeRequest) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
 }
 
 type MembershipResponse struct {
@@ -3346,7 +3461,7 @@ type MembershipResponse struct {
 
 func (x *MembershipResponse) Reset() {
 	*x = MembershipResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3358,7 +3473,7 @@ func (x *MembershipResponse) String() string {
 func (*MembershipResponse) ProtoMessage() {}
 
 func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[35]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3371,7 +3486,7 @@ func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipResponse.ProtoReflect.Descriptor instead.
 func (*MembershipResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MembershipResponse) GetMapVersion() uint64 {
@@ -3456,7 +3571,7 @@ type SetFaultRequest struct {
 
 func (x *SetFaultRequest) Reset() {
 	*x = SetFaultRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[36]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3468,7 +3583,7 @@ func (x *SetFaultRequest) String() string {
 func (*SetFaultRequest) ProtoMessage() {}
 
 func (x *SetFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[36]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3481,7 +3596,7 @@ func (x *SetFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetFaultRequest) GetNode() string {
@@ -3593,7 +3708,7 @@ type DurationRange struct {
 
 func (x *DurationRange) Reset() {
 	*x = DurationRange{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[37]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3605,7 +3720,7 @@ func (x *DurationRange) String() string {
 func (*DurationRange) ProtoMessage() {}
 
 func (x *DurationRange) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[37]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3618,7 +3733,7 @@ func (x *DurationRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurationRange.ProtoReflect.Descriptor instead.
 func (*DurationRange) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DurationRange) GetMin() *durationpb.Duration {
@@ -3645,7 +3760,7 @@ type SetFaultResponse struct {
 
 func (x *SetFaultResponse) Reset() {
 	*x = SetFaultResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[38]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3657,7 +3772,7 @@ func (x *SetFaultResponse) String() string {
 func (*SetFaultResponse) ProtoMessage() {}
 
 func (x *SetFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[38]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3670,7 +3785,7 @@ func (x *SetFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SetFaultResponse) GetSupportsRandomFaults() bool {
@@ -3689,7 +3804,7 @@ type GetShardDigestsRequest struct {
 
 func (x *GetShardDigestsRequest) Reset() {
 	*x = GetShardDigestsRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[39]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3701,7 +3816,7 @@ func (x *GetShardDigestsRequest) String() string {
 func (*GetShardDigestsRequest) ProtoMessage() {}
 
 func (x *GetShardDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[39]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3714,7 +3829,7 @@ func (x *GetShardDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardDigestsRequest.ProtoReflect.Descriptor instead.
 func (*GetShardDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetShardDigestsRequest) GetNode() string {
@@ -3735,7 +3850,7 @@ type ShardDigest struct {
 
 func (x *ShardDigest) Reset() {
 	*x = ShardDigest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[40]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3747,7 +3862,7 @@ func (x *ShardDigest) String() string {
 func (*ShardDigest) ProtoMessage() {}
 
 func (x *ShardDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[40]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3760,7 +3875,7 @@ func (x *ShardDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDigest.ProtoReflect.Descriptor instead.
 func (*ShardDigest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ShardDigest) GetShard() uint32 {
@@ -3793,7 +3908,7 @@ type GetShardDigestsResponse struct {
 
 func (x *GetShardDigestsResponse) Reset() {
 	*x = GetShardDigestsResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[41]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3805,7 +3920,7 @@ func (x *GetShardDigestsResponse) String() string {
 func (*GetShardDigestsResponse) ProtoMessage() {}
 
 func (x *GetShardDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[41]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3818,7 +3933,7 @@ func (x *GetShardDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardDigestsResponse.ProtoReflect.Descriptor instead.
 func (*GetShardDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetShardDigestsResponse) GetDigests() []*ShardDigest {
@@ -3841,7 +3956,7 @@ type ClearLostStateRequest struct {
 
 func (x *ClearLostStateRequest) Reset() {
 	*x = ClearLostStateRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[42]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3853,7 +3968,7 @@ func (x *ClearLostStateRequest) String() string {
 func (*ClearLostStateRequest) ProtoMessage() {}
 
 func (x *ClearLostStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[42]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3866,7 +3981,7 @@ func (x *ClearLostStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLostStateRequest.ProtoReflect.Descriptor instead.
 func (*ClearLostStateRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ClearLostStateRequest) GetNode() string {
@@ -3899,7 +4014,7 @@ type ClearLostStateResponse struct {
 
 func (x *ClearLostStateResponse) Reset() {
 	*x = ClearLostStateResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[43]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3911,7 +4026,7 @@ func (x *ClearLostStateResponse) String() string {
 func (*ClearLostStateResponse) ProtoMessage() {}
 
 func (x *ClearLostStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[43]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3924,7 +4039,7 @@ func (x *ClearLostStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLostStateResponse.ProtoReflect.Descriptor instead.
 func (*ClearLostStateResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ClearLostStateResponse) GetNodes() []string {
@@ -3948,7 +4063,7 @@ type GrantTrustRequest struct {
 
 func (x *GrantTrustRequest) Reset() {
 	*x = GrantTrustRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[44]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3960,7 +4075,7 @@ func (x *GrantTrustRequest) String() string {
 func (*GrantTrustRequest) ProtoMessage() {}
 
 func (x *GrantTrustRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[44]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3973,7 +4088,7 @@ func (x *GrantTrustRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantTrustRequest.ProtoReflect.Descriptor instead.
 func (*GrantTrustRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GrantTrustRequest) GetFencedNodes() []string {
@@ -4020,7 +4135,7 @@ type TrustDisksRequest struct {
 
 func (x *TrustDisksRequest) Reset() {
 	*x = TrustDisksRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[45]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4032,7 +4147,7 @@ func (x *TrustDisksRequest) String() string {
 func (*TrustDisksRequest) ProtoMessage() {}
 
 func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[45]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4045,7 +4160,7 @@ func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksRequest.ProtoReflect.Descriptor instead.
 func (*TrustDisksRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *TrustDisksRequest) GetNode() string {
@@ -4091,7 +4206,7 @@ type TrustDisksResponse struct {
 
 func (x *TrustDisksResponse) Reset() {
 	*x = TrustDisksResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[46]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4103,7 +4218,7 @@ func (x *TrustDisksResponse) String() string {
 func (*TrustDisksResponse) ProtoMessage() {}
 
 func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[46]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4116,7 +4231,7 @@ func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksResponse.ProtoReflect.Descriptor instead.
 func (*TrustDisksResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *TrustDisksResponse) GetNodes() []string {
@@ -4158,7 +4273,7 @@ type InstallMapRequest struct {
 
 func (x *InstallMapRequest) Reset() {
 	*x = InstallMapRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[47]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4170,7 +4285,7 @@ func (x *InstallMapRequest) String() string {
 func (*InstallMapRequest) ProtoMessage() {}
 
 func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[47]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4183,7 +4298,7 @@ func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapRequest.ProtoReflect.Descriptor instead.
 func (*InstallMapRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *InstallMapRequest) GetEncodedMap() []byte {
@@ -4208,7 +4323,7 @@ type InstallMapResponse struct {
 
 func (x *InstallMapResponse) Reset() {
 	*x = InstallMapResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[48]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4220,7 +4335,7 @@ func (x *InstallMapResponse) String() string {
 func (*InstallMapResponse) ProtoMessage() {}
 
 func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[48]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4233,7 +4348,7 @@ func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapResponse.ProtoReflect.Descriptor instead.
 func (*InstallMapResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 // PaymentStatus describes the money that is in no key. Amounts stop at the largest int64.
@@ -4259,7 +4374,7 @@ type PaymentStatus struct {
 
 func (x *PaymentStatus) Reset() {
 	*x = PaymentStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[49]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4271,7 +4386,7 @@ func (x *PaymentStatus) String() string {
 func (*PaymentStatus) ProtoMessage() {}
 
 func (x *PaymentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[49]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4284,7 +4399,7 @@ func (x *PaymentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentStatus.ProtoReflect.Descriptor instead.
 func (*PaymentStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *PaymentStatus) GetHoldCount() int64 {
@@ -4657,14 +4772,21 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x10AdmitNodeRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\x13\n" +
-	"\x11AdmitNodeResponse\"&\n" +
+	"\x11AdmitNodeResponse\")\n" +
+	"\x13IdentifyNodeRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"/\n" +
+	"\x14IdentifyNodeResponse\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\"?\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"'\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x17\n" +
+	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\"@\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"B\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x17\n" +
+	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\"[\n" +
 	"\x12ReplaceNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x9c\x02\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
+	"\anode_id\x18\x03 \x01(\x06R\x06nodeId\"\x9c\x02\n" +
 	"\x12MembershipResponse\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12\x12\n" +
@@ -4749,7 +4871,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x0etransit_amount\x18\x05 \x01(\x03R\rtransitAmount\x12#\n" +
 	"\rstalled_count\x18\x06 \x01(\x03R\fstalledCount\x128\n" +
 	"\x18idempotency_record_count\x18\a \x01(\x03R\x16idempotencyRecordCount\x12,\n" +
-	"\x12stopped_link_count\x18\b \x01(\x03R\x10stoppedLinkCount2\x98\f\n" +
+	"\x12stopped_link_count\x18\b \x01(\x03R\x10stoppedLinkCount2\xe5\f\n" +
 	"\x05Admin\x12=\n" +
 	"\vGetNodeInfo\x12\x1b.wqkv.v1.GetNodeInfoRequest\x1a\x11.wqkv.v1.NodeInfo\x123\n" +
 	"\x04Init\x12\x14.wqkv.v1.InitRequest\x1a\x15.wqkv.v1.InitResponse\x12C\n" +
@@ -4758,7 +4880,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\tShowShard\x12\x19.wqkv.v1.ShowShardRequest\x1a\x14.wqkv.v1.ShardStatus\x12:\n" +
 	"\bReweight\x12\x18.wqkv.v1.ReweightRequest\x1a\x14.wqkv.v1.ShardStatus\x12A\n" +
 	"\bAddNodes\x12\x18.wqkv.v1.AddNodesRequest\x1a\x1b.wqkv.v1.MembershipResponse\x12B\n" +
-	"\tAdmitNode\x12\x19.wqkv.v1.AdmitNodeRequest\x1a\x1a.wqkv.v1.AdmitNodeResponse\x12C\n" +
+	"\tAdmitNode\x12\x19.wqkv.v1.AdmitNodeRequest\x1a\x1a.wqkv.v1.AdmitNodeResponse\x12K\n" +
+	"\fIdentifyNode\x12\x1c.wqkv.v1.IdentifyNodeRequest\x1a\x1d.wqkv.v1.IdentifyNodeResponse\x12C\n" +
 	"\tDrainNode\x12\x19.wqkv.v1.DrainNodeRequest\x1a\x1b.wqkv.v1.MembershipResponse\x12E\n" +
 	"\n" +
 	"RemoveNode\x12\x1a.wqkv.v1.RemoveNodeRequest\x1a\x1b.wqkv.v1.MembershipResponse\x12G\n" +
@@ -4790,7 +4913,7 @@ func file_wqkv_v1_admin_proto_rawDescGZIP() []byte {
 	return file_wqkv_v1_admin_proto_rawDescData
 }
 
-var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*ClusterSettings)(nil),         // 0: wqkv.v1.ClusterSettings
 	(*GetImportGrantsRequest)(nil),  // 1: wqkv.v1.GetImportGrantsRequest
@@ -4824,99 +4947,101 @@ var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*AddNodesRequest)(nil),         // 29: wqkv.v1.AddNodesRequest
 	(*AdmitNodeRequest)(nil),        // 30: wqkv.v1.AdmitNodeRequest
 	(*AdmitNodeResponse)(nil),       // 31: wqkv.v1.AdmitNodeResponse
-	(*DrainNodeRequest)(nil),        // 32: wqkv.v1.DrainNodeRequest
-	(*RemoveNodeRequest)(nil),       // 33: wqkv.v1.RemoveNodeRequest
-	(*ReplaceNodeRequest)(nil),      // 34: wqkv.v1.ReplaceNodeRequest
-	(*MembershipResponse)(nil),      // 35: wqkv.v1.MembershipResponse
-	(*SetFaultRequest)(nil),         // 36: wqkv.v1.SetFaultRequest
-	(*DurationRange)(nil),           // 37: wqkv.v1.DurationRange
-	(*SetFaultResponse)(nil),        // 38: wqkv.v1.SetFaultResponse
-	(*GetShardDigestsRequest)(nil),  // 39: wqkv.v1.GetShardDigestsRequest
-	(*ShardDigest)(nil),             // 40: wqkv.v1.ShardDigest
-	(*GetShardDigestsResponse)(nil), // 41: wqkv.v1.GetShardDigestsResponse
-	(*ClearLostStateRequest)(nil),   // 42: wqkv.v1.ClearLostStateRequest
-	(*ClearLostStateResponse)(nil),  // 43: wqkv.v1.ClearLostStateResponse
-	(*GrantTrustRequest)(nil),       // 44: wqkv.v1.GrantTrustRequest
-	(*TrustDisksRequest)(nil),       // 45: wqkv.v1.TrustDisksRequest
-	(*TrustDisksResponse)(nil),      // 46: wqkv.v1.TrustDisksResponse
-	(*InstallMapRequest)(nil),       // 47: wqkv.v1.InstallMapRequest
-	(*InstallMapResponse)(nil),      // 48: wqkv.v1.InstallMapResponse
-	(*PaymentStatus)(nil),           // 49: wqkv.v1.PaymentStatus
-	nil,                             // 50: wqkv.v1.SetSettingsRequest.ValuesEntry
-	nil,                             // 51: wqkv.v1.InitResponse.OmittedAddressesEntry
-	nil,                             // 52: wqkv.v1.NodeStatus.CountersEntry
-	nil,                             // 53: wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	nil,                             // 54: wqkv.v1.InstallMapRequest.AddressHintsEntry
-	(*durationpb.Duration)(nil),     // 55: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 56: google.protobuf.Timestamp
-	(*ArchiveStatus)(nil),           // 57: wqkv.v1.ArchiveStatus
-	(*IncompleteMember)(nil),        // 58: wqkv.v1.IncompleteMember
-	(*Load)(nil),                    // 59: wqkv.v1.Load
-	(*Event)(nil),                   // 60: wqkv.v1.Event
-	(*UnavailableFile)(nil),         // 61: wqkv.v1.UnavailableFile
-	(*DiskForecast)(nil),            // 62: wqkv.v1.DiskForecast
-	(*RequestRate)(nil),             // 63: wqkv.v1.RequestRate
+	(*IdentifyNodeRequest)(nil),     // 32: wqkv.v1.IdentifyNodeRequest
+	(*IdentifyNodeResponse)(nil),    // 33: wqkv.v1.IdentifyNodeResponse
+	(*DrainNodeRequest)(nil),        // 34: wqkv.v1.DrainNodeRequest
+	(*RemoveNodeRequest)(nil),       // 35: wqkv.v1.RemoveNodeRequest
+	(*ReplaceNodeRequest)(nil),      // 36: wqkv.v1.ReplaceNodeRequest
+	(*MembershipResponse)(nil),      // 37: wqkv.v1.MembershipResponse
+	(*SetFaultRequest)(nil),         // 38: wqkv.v1.SetFaultRequest
+	(*DurationRange)(nil),           // 39: wqkv.v1.DurationRange
+	(*SetFaultResponse)(nil),        // 40: wqkv.v1.SetFaultResponse
+	(*GetShardDigestsRequest)(nil),  // 41: wqkv.v1.GetShardDigestsRequest
+	(*ShardDigest)(nil),             // 42: wqkv.v1.ShardDigest
+	(*GetShardDigestsResponse)(nil), // 43: wqkv.v1.GetShardDigestsResponse
+	(*ClearLostStateRequest)(nil),   // 44: wqkv.v1.ClearLostStateRequest
+	(*ClearLostStateResponse)(nil),  // 45: wqkv.v1.ClearLostStateResponse
+	(*GrantTrustRequest)(nil),       // 46: wqkv.v1.GrantTrustRequest
+	(*TrustDisksRequest)(nil),       // 47: wqkv.v1.TrustDisksRequest
+	(*TrustDisksResponse)(nil),      // 48: wqkv.v1.TrustDisksResponse
+	(*InstallMapRequest)(nil),       // 49: wqkv.v1.InstallMapRequest
+	(*InstallMapResponse)(nil),      // 50: wqkv.v1.InstallMapResponse
+	(*PaymentStatus)(nil),           // 51: wqkv.v1.PaymentStatus
+	nil,                             // 52: wqkv.v1.SetSettingsRequest.ValuesEntry
+	nil,                             // 53: wqkv.v1.InitResponse.OmittedAddressesEntry
+	nil,                             // 54: wqkv.v1.NodeStatus.CountersEntry
+	nil,                             // 55: wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	nil,                             // 56: wqkv.v1.InstallMapRequest.AddressHintsEntry
+	(*durationpb.Duration)(nil),     // 57: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 58: google.protobuf.Timestamp
+	(*ArchiveStatus)(nil),           // 59: wqkv.v1.ArchiveStatus
+	(*IncompleteMember)(nil),        // 60: wqkv.v1.IncompleteMember
+	(*Load)(nil),                    // 61: wqkv.v1.Load
+	(*Event)(nil),                   // 62: wqkv.v1.Event
+	(*UnavailableFile)(nil),         // 63: wqkv.v1.UnavailableFile
+	(*DiskForecast)(nil),            // 64: wqkv.v1.DiskForecast
+	(*RequestRate)(nil),             // 65: wqkv.v1.RequestRate
 }
 var file_wqkv_v1_admin_proto_depIdxs = []int32{
-	55, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
-	55, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
-	55, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
-	55, // 3: wqkv.v1.ClusterSettings.history_retention:type_name -> google.protobuf.Duration
-	56, // 4: wqkv.v1.ArchiveFileCopy.sent_before:type_name -> google.protobuf.Timestamp
-	56, // 5: wqkv.v1.DropArchiveFileResponse.sent_before:type_name -> google.protobuf.Timestamp
-	50, // 6: wqkv.v1.SetSettingsRequest.values:type_name -> wqkv.v1.SetSettingsRequest.ValuesEntry
+	57, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
+	57, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
+	57, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
+	57, // 3: wqkv.v1.ClusterSettings.history_retention:type_name -> google.protobuf.Duration
+	58, // 4: wqkv.v1.ArchiveFileCopy.sent_before:type_name -> google.protobuf.Timestamp
+	58, // 5: wqkv.v1.DropArchiveFileResponse.sent_before:type_name -> google.protobuf.Timestamp
+	52, // 6: wqkv.v1.SetSettingsRequest.values:type_name -> wqkv.v1.SetSettingsRequest.ValuesEntry
 	9,  // 7: wqkv.v1.SettingList.settings:type_name -> wqkv.v1.Setting
 	0,  // 8: wqkv.v1.InitRequest.settings:type_name -> wqkv.v1.ClusterSettings
 	0,  // 9: wqkv.v1.InitResponse.settings:type_name -> wqkv.v1.ClusterSettings
-	51, // 10: wqkv.v1.InitResponse.omitted_addresses:type_name -> wqkv.v1.InitResponse.OmittedAddressesEntry
+	53, // 10: wqkv.v1.InitResponse.omitted_addresses:type_name -> wqkv.v1.InitResponse.OmittedAddressesEntry
 	26, // 11: wqkv.v1.InitResponse.critical_zones:type_name -> wqkv.v1.CriticalZone
 	15, // 12: wqkv.v1.ShardStatus.members:type_name -> wqkv.v1.Member
 	15, // 13: wqkv.v1.ShardStatus.previous_members:type_name -> wqkv.v1.Member
-	49, // 14: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
-	57, // 15: wqkv.v1.ShardStatus.archive:type_name -> wqkv.v1.ArchiveStatus
-	58, // 16: wqkv.v1.ShardStatus.incomplete_members:type_name -> wqkv.v1.IncompleteMember
+	51, // 14: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	59, // 15: wqkv.v1.ShardStatus.archive:type_name -> wqkv.v1.ArchiveStatus
+	60, // 16: wqkv.v1.ShardStatus.incomplete_members:type_name -> wqkv.v1.IncompleteMember
 	12, // 17: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
 	16, // 18: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
 	17, // 19: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
-	52, // 20: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
-	59, // 21: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
-	60, // 22: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
+	54, // 20: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
+	61, // 21: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
+	62, // 22: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
 	18, // 23: wqkv.v1.NodeStatus.suppressions:type_name -> wqkv.v1.Suppression
 	19, // 24: wqkv.v1.NodeStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
-	57, // 25: wqkv.v1.NodeStatus.archive:type_name -> wqkv.v1.ArchiveStatus
-	61, // 26: wqkv.v1.NodeStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
-	62, // 27: wqkv.v1.NodeStatus.disk:type_name -> wqkv.v1.DiskForecast
-	63, // 28: wqkv.v1.NodeStatus.hot_keys:type_name -> wqkv.v1.RequestRate
-	63, // 29: wqkv.v1.NodeStatus.hot_shards:type_name -> wqkv.v1.RequestRate
-	59, // 30: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
+	59, // 25: wqkv.v1.NodeStatus.archive:type_name -> wqkv.v1.ArchiveStatus
+	63, // 26: wqkv.v1.NodeStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
+	64, // 27: wqkv.v1.NodeStatus.disk:type_name -> wqkv.v1.DiskForecast
+	65, // 28: wqkv.v1.NodeStatus.hot_keys:type_name -> wqkv.v1.RequestRate
+	65, // 29: wqkv.v1.NodeStatus.hot_shards:type_name -> wqkv.v1.RequestRate
+	61, // 30: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
 	18, // 31: wqkv.v1.NodeSummary.suppressions:type_name -> wqkv.v1.Suppression
-	57, // 32: wqkv.v1.NodeSummary.archive:type_name -> wqkv.v1.ArchiveStatus
-	62, // 33: wqkv.v1.NodeSummary.disk:type_name -> wqkv.v1.DiskForecast
+	59, // 32: wqkv.v1.NodeSummary.archive:type_name -> wqkv.v1.ArchiveStatus
+	64, // 33: wqkv.v1.NodeSummary.disk:type_name -> wqkv.v1.DiskForecast
 	0,  // 34: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
 	23, // 35: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
 	16, // 36: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
-	59, // 37: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
-	60, // 38: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
-	49, // 39: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	61, // 37: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
+	62, // 38: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
+	51, // 39: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
 	19, // 40: wqkv.v1.ClusterStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
-	57, // 41: wqkv.v1.ClusterStatus.archive:type_name -> wqkv.v1.ArchiveStatus
-	61, // 42: wqkv.v1.ClusterStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
+	59, // 41: wqkv.v1.ClusterStatus.archive:type_name -> wqkv.v1.ArchiveStatus
+	63, // 42: wqkv.v1.ClusterStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
 	26, // 43: wqkv.v1.ClusterStatus.critical_zones:type_name -> wqkv.v1.CriticalZone
 	25, // 44: wqkv.v1.ClusterStatus.partitions:type_name -> wqkv.v1.Partition
-	63, // 45: wqkv.v1.ClusterStatus.hot_keys:type_name -> wqkv.v1.RequestRate
-	63, // 46: wqkv.v1.ClusterStatus.hot_shards:type_name -> wqkv.v1.RequestRate
+	65, // 45: wqkv.v1.ClusterStatus.hot_keys:type_name -> wqkv.v1.RequestRate
+	65, // 46: wqkv.v1.ClusterStatus.hot_shards:type_name -> wqkv.v1.RequestRate
 	15, // 47: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
 	26, // 48: wqkv.v1.MembershipResponse.critical_zones:type_name -> wqkv.v1.CriticalZone
-	55, // 49: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
-	55, // 50: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
-	53, // 51: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	37, // 52: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
-	37, // 53: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
-	55, // 54: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
-	55, // 55: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
-	40, // 56: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
-	54, // 57: wqkv.v1.InstallMapRequest.address_hints:type_name -> wqkv.v1.InstallMapRequest.AddressHintsEntry
-	55, // 58: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
+	57, // 49: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
+	57, // 50: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
+	55, // 51: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	39, // 52: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
+	39, // 53: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
+	57, // 54: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
+	57, // 55: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
+	42, // 56: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
+	56, // 57: wqkv.v1.InstallMapRequest.address_hints:type_name -> wqkv.v1.InstallMapRequest.AddressHintsEntry
+	57, // 58: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
 	11, // 59: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
 	13, // 60: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
 	20, // 61: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
@@ -4925,44 +5050,46 @@ var file_wqkv_v1_admin_proto_depIdxs = []int32{
 	28, // 64: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
 	29, // 65: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
 	30, // 66: wqkv.v1.Admin.AdmitNode:input_type -> wqkv.v1.AdmitNodeRequest
-	32, // 67: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
-	33, // 68: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
-	34, // 69: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
-	7,  // 70: wqkv.v1.Admin.GetSettings:input_type -> wqkv.v1.GetSettingsRequest
-	8,  // 71: wqkv.v1.Admin.SetSettings:input_type -> wqkv.v1.SetSettingsRequest
-	1,  // 72: wqkv.v1.Admin.GetImportGrants:input_type -> wqkv.v1.GetImportGrantsRequest
-	36, // 73: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
-	39, // 74: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
-	42, // 75: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
-	44, // 76: wqkv.v1.Admin.GrantTrust:input_type -> wqkv.v1.GrantTrustRequest
-	45, // 77: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
-	3,  // 78: wqkv.v1.Admin.CheckArchiveFile:input_type -> wqkv.v1.CheckArchiveFileRequest
-	5,  // 79: wqkv.v1.Admin.DropArchiveFile:input_type -> wqkv.v1.DropArchiveFileRequest
-	47, // 80: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
-	12, // 81: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
-	14, // 82: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
-	21, // 83: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
-	24, // 84: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
-	16, // 85: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
-	16, // 86: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
-	35, // 87: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
-	31, // 88: wqkv.v1.Admin.AdmitNode:output_type -> wqkv.v1.AdmitNodeResponse
-	35, // 89: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
-	35, // 90: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
-	35, // 91: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
-	10, // 92: wqkv.v1.Admin.GetSettings:output_type -> wqkv.v1.SettingList
-	10, // 93: wqkv.v1.Admin.SetSettings:output_type -> wqkv.v1.SettingList
-	2,  // 94: wqkv.v1.Admin.GetImportGrants:output_type -> wqkv.v1.ImportGrants
-	38, // 95: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
-	41, // 96: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
-	43, // 97: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
-	46, // 98: wqkv.v1.Admin.GrantTrust:output_type -> wqkv.v1.TrustDisksResponse
-	46, // 99: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
-	4,  // 100: wqkv.v1.Admin.CheckArchiveFile:output_type -> wqkv.v1.ArchiveFileCopy
-	6,  // 101: wqkv.v1.Admin.DropArchiveFile:output_type -> wqkv.v1.DropArchiveFileResponse
-	48, // 102: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
-	81, // [81:103] is the sub-list for method output_type
-	59, // [59:81] is the sub-list for method input_type
+	32, // 67: wqkv.v1.Admin.IdentifyNode:input_type -> wqkv.v1.IdentifyNodeRequest
+	34, // 68: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
+	35, // 69: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
+	36, // 70: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
+	7,  // 71: wqkv.v1.Admin.GetSettings:input_type -> wqkv.v1.GetSettingsRequest
+	8,  // 72: wqkv.v1.Admin.SetSettings:input_type -> wqkv.v1.SetSettingsRequest
+	1,  // 73: wqkv.v1.Admin.GetImportGrants:input_type -> wqkv.v1.GetImportGrantsRequest
+	38, // 74: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
+	41, // 75: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
+	44, // 76: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
+	46, // 77: wqkv.v1.Admin.GrantTrust:input_type -> wqkv.v1.GrantTrustRequest
+	47, // 78: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
+	3,  // 79: wqkv.v1.Admin.CheckArchiveFile:input_type -> wqkv.v1.CheckArchiveFileRequest
+	5,  // 80: wqkv.v1.Admin.DropArchiveFile:input_type -> wqkv.v1.DropArchiveFileRequest
+	49, // 81: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
+	12, // 82: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
+	14, // 83: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
+	21, // 84: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
+	24, // 85: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
+	16, // 86: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
+	16, // 87: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
+	37, // 88: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
+	31, // 89: wqkv.v1.Admin.AdmitNode:output_type -> wqkv.v1.AdmitNodeResponse
+	33, // 90: wqkv.v1.Admin.IdentifyNode:output_type -> wqkv.v1.IdentifyNodeResponse
+	37, // 91: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
+	37, // 92: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
+	37, // 93: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
+	10, // 94: wqkv.v1.Admin.GetSettings:output_type -> wqkv.v1.SettingList
+	10, // 95: wqkv.v1.Admin.SetSettings:output_type -> wqkv.v1.SettingList
+	2,  // 96: wqkv.v1.Admin.GetImportGrants:output_type -> wqkv.v1.ImportGrants
+	40, // 97: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
+	43, // 98: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
+	45, // 99: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
+	48, // 100: wqkv.v1.Admin.GrantTrust:output_type -> wqkv.v1.TrustDisksResponse
+	48, // 101: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
+	4,  // 102: wqkv.v1.Admin.CheckArchiveFile:output_type -> wqkv.v1.ArchiveFileCopy
+	6,  // 103: wqkv.v1.Admin.DropArchiveFile:output_type -> wqkv.v1.DropArchiveFileResponse
+	50, // 104: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
+	82, // [82:105] is the sub-list for method output_type
+	59, // [59:82] is the sub-list for method input_type
 	59, // [59:59] is the sub-list for extension type_name
 	59, // [59:59] is the sub-list for extension extendee
 	0,  // [0:59] is the sub-list for field type_name
@@ -4990,7 +5117,7 @@ func file_wqkv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wqkv_v1_admin_proto_rawDesc), len(file_wqkv_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   55,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

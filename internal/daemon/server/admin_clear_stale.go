@@ -27,7 +27,7 @@ const (
 func (s *server) acceptLocalDamage(ctx context.Context, isChecked bool) error {
 	var silence error
 	if !isChecked {
-		clusterMap, err := s.getMap()
+		clusterMap, err := s.getCurrentMap(ctx)
 		if err != nil {
 			return err
 		}

@@ -87,7 +87,7 @@ func (s *server) DropArchiveFile(ctx context.Context, request *connect.Request[w
 // findLostFile describes the file called name. It fails unless every node has shown that it has no good copy,
 // or is silent and being removed.
 func (s *server) findLostFile(ctx context.Context, name archive.Name) (*wqkvv1.ArchiveFileCopy, error) {
-	clusterMap, err := s.getMap()
+	clusterMap, err := s.getCommittedMap(ctx)
 	if err != nil {
 		return nil, err
 	}

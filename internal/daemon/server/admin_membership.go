@@ -6,6 +6,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -105,7 +106,7 @@ func (s *server) registerNodes(ctx context.Context, nodes []placement.Node, info
 
 // discoverJoiningNodes returns infos indexed like nodes.
 func (s *server) discoverJoiningNodes(ctx context.Context, addresses []string) (nodes []placement.Node, infos []*wqkvv1.NodeInfo, err error) {
-	clusterMap, err := s.getMap()
+	clusterMap, err := s.getCurrentMap(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -158,10 +159,49 @@ func hasState(clusterMap *placement.Map, name string, state placement.NodeState)
 	return node != nil && node.State == state
 }
 
+// IdentifyNode reads the committed map, since an older one could return the ID of a removed node of that name.
+func (s *server) IdentifyNode(ctx context.Context, request *connect.Request[wqkvv1.IdentifyNodeRequest]) (*connect.Response[wqkvv1.IdentifyNodeResponse], error) {
+	ctx, cancel := shortenDeadline(ctx, actionTimeout)
+	defer cancel()
+	clusterMap, _, err := s.readCommittedMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	departing, err := findDepartingNode(clusterMap, request.Msg.Node, 0)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return connect.NewResponse(&wqkvv1.IdentifyNodeResponse{NodeId: uint64(departing.ID)}), nil
+}
+
+// findDepartingNode returns the node with name and id, in any state. An id of 0 means the newest node called name.
+func findDepartingNode(clusterMap *placement.Map, name string, id quorum.NodeID) (*placement.Node, error) {
+	newest := clusterMap.FindNodeByName(name)
+	if newest == nil {
+		return nil, fmt.Errorf("node %.128q is not in the cluster", name)
+	}
+	found := clusterMap.FindNode(cmp.Or(id, newest.ID))
+	if found == nil || found.Name != name {
+		return nil, fmt.Errorf("node_id is %d, which no node called %q has had", id, name)
+	}
+	return found, nil
+}
+
 func (s *server) DrainNode(ctx context.Context, request *connect.Request[wqkvv1.DrainNodeRequest]) (*membershipResponse, error) {
-	name, warning := request.Msg.Node, ""
+	response, _, err := s.drainNode(ctx, request.Msg.Node, quorum.NodeID(request.Msg.NodeId))
+	return response, err
+}
+
+// drainNode also returns the node that it has found, which is draining or removed.
+func (s *server) drainNode(ctx context.Context, name string, id quorum.NodeID) (*membershipResponse, *placement.Node, error) {
+	var warning string
 	clusterMap, err := s.changeMap(ctx, func(current *placement.Map) (*placement.Map, error) {
-		if hasState(current, name, placement.Draining) || hasState(current, name, placement.Removed) {
+		departing, err := findDepartingNode(current, name, id)
+		if err != nil {
+			return nil, err
+		}
+		id = departing.ID
+		if departing.State != placement.Active {
 			return current, nil
 		}
 		next, err := current.DrainNode(name)
@@ -171,24 +211,27 @@ func (s *server) DrainNode(ctx context.Context, request *connect.Request[wqkvv1.
 		return next, err
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	departing := clusterMap.FindNode(id)
 	remaining := 0
-	if hasState(clusterMap, name, placement.Draining) {
+	if departing.State == placement.Draining {
 		remaining = s.collectStatus(ctx, clusterMap, statusQuery{}).CountDependentShards(name)
 	}
-	return connect.NewResponse(&wqkvv1.MembershipResponse{MapVersion: clusterMap.Version, Done: remaining == 0, ShardsRemaining: uint32(remaining), Warning: warning}), nil
+	response := &wqkvv1.MembershipResponse{MapVersion: clusterMap.Version, Done: remaining == 0, ShardsRemaining: uint32(remaining), Warning: warning}
+	return connect.NewResponse(response), departing, nil
 }
 
 // RemoveNode marks the node removed only when no vote table names it, because peers disconnect from a removed node.
 func (s *server) RemoveNode(ctx context.Context, request *connect.Request[wqkvv1.RemoveNodeRequest]) (*membershipResponse, error) {
 	name := request.Msg.Node
-	response, err := s.DrainNode(ctx, connect.NewRequest(&wqkvv1.DrainNodeRequest{Node: name}))
-	if err != nil || !response.Msg.Done || hasState(s.node.ClusterMap(), name, placement.Removed) {
+	response, drained, err := s.drainNode(ctx, name, quorum.NodeID(request.Msg.NodeId))
+	if err != nil || !response.Msg.Done || drained.State == placement.Removed {
 		return response, err
 	}
 	clusterMap, err := s.changeMap(ctx, func(current *placement.Map) (*placement.Map, error) {
-		if hasState(current, name, placement.Removed) {
+		// Meanwhile another call can have removed it, and a new node can have the name.
+		if isRemovedID(current, drained.ID) {
 			return current, nil
 		}
 		return current.RemoveNode(name)
@@ -202,6 +245,7 @@ func (s *server) RemoveNode(ctx context.Context, request *connect.Request[wqkvv1
 
 func (s *server) ReplaceNode(ctx context.Context, request *connect.Request[wqkvv1.ReplaceNodeRequest]) (*membershipResponse, error) {
 	name, warning := request.Msg.Node, ""
+	id := quorum.NodeID(request.Msg.NodeId)
 	nodes, infos, err := s.discoverJoiningNodes(ctx, []string{request.Msg.Address})
 	if err != nil {
 		return nil, err
@@ -210,8 +254,16 @@ func (s *server) ReplaceNode(ctx context.Context, request *connect.Request[wqkvv
 		if err := checkNotRemoved(current, infos); err != nil {
 			return nil, err
 		}
-		if isRegistered(current, nodes[0], infos[0]) && !hasState(current, name, placement.Active) {
+		departing, err := findDepartingNode(current, name, id)
+		if err != nil {
+			return nil, err
+		}
+		id = departing.ID
+		if isRegistered(current, nodes[0], infos[0]) && departing.State != placement.Active {
 			return current, nil
+		}
+		if hasSuccessor(current, departing) {
+			return nil, fmt.Errorf("node %q is already removed, and a new node has its name", name)
 		}
 		next, err := current.ReplaceNode(name, nodes[0])
 		if err == nil {
@@ -230,7 +282,7 @@ func (s *server) ReplaceNode(ctx context.Context, request *connect.Request[wqkvv
 	if _, err := s.admitMembers(ctx, clusterMap, nodes, infos); err != nil {
 		return nil, err
 	}
-	response, err := s.RemoveNode(ctx, connect.NewRequest(&wqkvv1.RemoveNodeRequest{Node: name}))
+	response, err := s.RemoveNode(ctx, connect.NewRequest(&wqkvv1.RemoveNodeRequest{Node: name, NodeId: uint64(id)}))
 	if err == nil {
 		response.Msg.JoiningNodes, response.Msg.Warning = []string{nodes[0].Name}, warning
 	}
@@ -256,6 +308,10 @@ func (s *server) changeMap(ctx context.Context, change mapChange) (*placement.Ma
 			}
 		}
 		if next != current {
+			// The router is a client of the system shard, so it still works after this node's removal.
+			if err := s.checkOwnMembership(current); err != nil {
+				return nil, err
+			}
 			requestID, err := s.node.NewRequestID(ctx)
 			if err != nil {
 				return nil, annotateError(err, "write the cluster map")

@@ -174,7 +174,7 @@ func (s *server) ClearLostState(ctx context.Context, request *connect.Request[wq
 }
 
 func (s *server) clearAllLostState(ctx context.Context, acceptsDamage bool) (*connect.Response[wqkvv1.ClearLostStateResponse], error) {
-	clusterMap, err := s.getMap()
+	clusterMap, err := s.getCurrentMap(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -66,7 +66,7 @@ func (s *server) GrantTrust(ctx context.Context, request *connect.Request[wqkvv1
 
 // trustAllDisks succeeds although nodes do not answer: they are the reason for the call.
 func (s *server) trustAllDisks(ctx context.Context, fencedNodes []string, isRebooted bool) (*connect.Response[wqkvv1.TrustDisksResponse], error) {
-	clusterMap, err := s.getMap()
+	clusterMap, err := s.getCurrentMap(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -19,8 +19,8 @@ const minSettingsPollInterval, maxSettingsPollInterval = 20 * time.Millisecond, 
 
 type settingsResponse = connect.Response[wqkvv1.SettingList]
 
-func (s *server) GetSettings(context.Context, *connect.Request[wqkvv1.GetSettingsRequest]) (*settingsResponse, error) {
-	clusterMap, err := s.getMap()
+func (s *server) GetSettings(ctx context.Context, _ *connect.Request[wqkvv1.GetSettingsRequest]) (*settingsResponse, error) {
+	clusterMap, err := s.getCurrentMap(ctx)
 	if err != nil {
 		return nil, err
 	}

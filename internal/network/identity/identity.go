@@ -29,6 +29,9 @@ const (
 // ErrMismatch reports that an address is served by another node than the intended one.
 var ErrMismatch = errors.New("wrong node")
 
+// RemovedNodeMessage is part of the error with which a removed node refuses an admin call, before any effect.
+const RemovedNodeMessage = "was removed from the cluster, so ask another node"
+
 // ClusterID identifies a cluster. Every init draws a new one, and zero is none.
 type ClusterID uint64
 

@@ -204,12 +204,22 @@ func (f *clientFlags) findAnsweringEndpoint(ctx context.Context, addresses []str
 // adminMethod is a method expression of the admin client, such as wqkvv1connect.AdminClient.ShowShard.
 type adminMethod[Request, Response any] func(wqkvv1connect.AdminClient, context.Context, *connect.Request[Request]) (*connect.Response[Response], error)
 
-// callAdmin calls method on the endpoint that answers first.
+// callAdmin calls method on the endpoint that answers first, or on another node if that one was removed.
 func callAdmin[Request, Response any](ctx context.Context, flags *clientFlags, method adminMethod[Request, Response], request *Request) (*Response, error) {
-	admin, err := flags.openAdmin(ctx, flags.endpoints)
-	if err != nil {
-		return nil, err
+	nodes := &failoverClient{flags: flags}
+	for attemptCount := 1; ; attemptCount++ {
+		if err := nodes.selectNode(ctx); err != nil {
+			return nil, err
+		}
+		response, err := callEndpoint(ctx, flags, nodes.current, method, request)
+		if err == nil || !strings.Contains(err.Error(), identity.RemovedNodeMessage) || attemptCount == maxFailoverAttempts {
+			return response, err
+		}
+		nodes.skipCurrentNode()
 	}
+}
+
+func callEndpoint[Request, Response any](ctx context.Context, flags *clientFlags, admin *adminEndpoint, method adminMethod[Request, Response], request *Request) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, flags.timeout)
 	defer cancel()
 	response, err := method(admin, ctx, connect.NewRequest(request))

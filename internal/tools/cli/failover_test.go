@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -29,7 +30,11 @@ type fakeAdminNode struct {
 	status *wqkvv1.ClusterStatus
 	// pausedAtInit is closed by Init, after which the node answers nothing.
 	pausedAtInit chan struct{}
+	// pendingCallCount calls for a departing node are answered as not done.
+	pendingCallCount atomic.Int64
 }
+
+const fakeNodeID = 77
 
 func (n *fakeAdminNode) GetNodeInfo(ctx context.Context, _ *connect.Request[wqkvv1.GetNodeInfoRequest]) (*connect.Response[wqkvv1.NodeInfo], error) {
 	select {
@@ -49,7 +54,33 @@ func (n *fakeAdminNode) Init(ctx context.Context, _ *connect.Request[wqkvv1.Init
 	return connect.NewResponse(&wqkvv1.InitResponse{ClusterId: 1}), n.changeError
 }
 
-func (n *fakeAdminNode) RemoveNode(context.Context, *connect.Request[wqkvv1.RemoveNodeRequest]) (*connect.Response[wqkvv1.MembershipResponse], error) {
+func (n *fakeAdminNode) IdentifyNode(context.Context, *connect.Request[wqkvv1.IdentifyNodeRequest]) (*connect.Response[wqkvv1.IdentifyNodeResponse], error) {
+	return connect.NewResponse(&wqkvv1.IdentifyNodeResponse{NodeId: fakeNodeID}), nil
+}
+
+func (n *fakeAdminNode) SetSettings(context.Context, *connect.Request[wqkvv1.SetSettingsRequest]) (*connect.Response[wqkvv1.SettingList], error) {
+	return connect.NewResponse(&wqkvv1.SettingList{}), n.changeError
+}
+
+func (n *fakeAdminNode) DrainNode(_ context.Context, request *connect.Request[wqkvv1.DrainNodeRequest]) (*connect.Response[wqkvv1.MembershipResponse], error) {
+	return n.departNode(request.Msg.NodeId)
+}
+
+func (n *fakeAdminNode) ReplaceNode(_ context.Context, request *connect.Request[wqkvv1.ReplaceNodeRequest]) (*connect.Response[wqkvv1.MembershipResponse], error) {
+	return n.departNode(request.Msg.NodeId)
+}
+
+func (n *fakeAdminNode) RemoveNode(_ context.Context, request *connect.Request[wqkvv1.RemoveNodeRequest]) (*connect.Response[wqkvv1.MembershipResponse], error) {
+	return n.departNode(request.Msg.NodeId)
+}
+
+func (n *fakeAdminNode) departNode(id uint64) (*connect.Response[wqkvv1.MembershipResponse], error) {
+	if id != fakeNodeID {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("node_id is %d, expected %d", id, fakeNodeID))
+	}
+	if n.pendingCallCount.Add(-1) >= 0 {
+		return connect.NewResponse(&wqkvv1.MembershipResponse{MapVersion: 2, ShardsRemaining: 1}), nil
+	}
 	return connect.NewResponse(&wqkvv1.MembershipResponse{MapVersion: 2, Done: true}), n.changeError
 }
 
@@ -105,6 +136,22 @@ func TestCommandsMoveOnFromAFaultyFirstEndpoint(t *testing.T) {
 			runCommand(t, exitSuccess, "init", strings.Join(addresses, ","))
 		})
 	}
+}
+
+func TestEveryCallForADepartingNodeHasItsID(t *testing.T) {
+	for _, arguments := range [][]string{{"node", "drain", "n0"}, {"node", "remove", "n0"}, {"node", "replace", "n0", "127.0.0.1:1"}} {
+		first := &fakeAdminNode{}
+		first.pendingCallCount.Store(1)
+		runCommand(t, exitSuccess, append(arguments, "--endpoints", startFakeAdminNodes(t, first)[0])...)
+		if callCount := 1 - first.pendingCallCount.Load(); callCount != 2 {
+			t.Errorf("%v made %d calls with the ID, expected 2", arguments, callCount)
+		}
+	}
+}
+
+func TestSingleCallMovesOnFromARemovedEndpoint(t *testing.T) {
+	removed := &fakeAdminNode{changeError: connect.NewError(connect.CodeUnavailable, errors.New("node n0 "+identity.RemovedNodeMessage))}
+	runCommand(t, exitSuccess, "settings", "set", "read_only=true", "--endpoints", startFakeAdminNodes(t, removed)[0])
 }
 
 func TestRefusalIsNotRepeatedAtAnotherEndpoint(t *testing.T) {

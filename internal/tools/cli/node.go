@@ -14,9 +14,9 @@ import (
 	"bunting.example/wqkv/internal/monitoring/clusterstatus"
 )
 
-// membershipCall is the admin call that starts or resumes a change. name is
+// membershipCall is the admin call that starts or resumes a change. departing is
 // the node that leaves, and addresses are those of the nodes that join.
-type membershipCall func(ctx context.Context, admin *failoverClient, name string, addresses []string) (*wqkvv1.MembershipResponse, error)
+type membershipCall func(ctx context.Context, admin *failoverClient, departing departingNode, addresses []string) (*wqkvv1.MembershipResponse, error)
 
 func newNodeCommand() *cobra.Command {
 	add := addMembershipAction(&cobra.Command{
@@ -30,9 +30,7 @@ func newNodeCommand() *cobra.Command {
 		Short:   "Move all replicas off a node",
 		Example: "  wqkv node drain n3",
 		Args:    expectArguments("NODE"),
-	}, "The node has no replicas.", func(ctx context.Context, admin *failoverClient, name string, _ []string) (*wqkvv1.MembershipResponse, error) {
-		return callWithFailover(ctx, admin, wqkvv1connect.AdminClient.DrainNode, &wqkvv1.DrainNodeRequest{Node: name})
-	})
+	}, "The node has no replicas.", callDrainNode)
 	remove := addMembershipAction(&cobra.Command{
 		Use:     "remove NODE",
 		Short:   "Drain a running or dead node, then remove it from the cluster",
@@ -44,20 +42,11 @@ func newNodeCommand() *cobra.Command {
 		Short:   "Give a node's replicas to an empty node with a new name, then remove it",
 		Example: "  wqkv node replace n3 10.0.0.8:7400",
 		Args:    expectArguments("NODE", "ADDRESS"),
-	}, "The node is replaced and can be stopped.", func(ctx context.Context, admin *failoverClient, name string, addresses []string) (*wqkvv1.MembershipResponse, error) {
-		if len(addresses) != 1 {
-			return nil, newUsageError("got %d addresses, expected 1", len(addresses))
-		}
-		response, err := callWithFailover(ctx, admin, wqkvv1connect.AdminClient.ReplaceNode, &wqkvv1.ReplaceNodeRequest{Node: name, Address: addresses[0]})
-		if err == nil {
-			_, err = admin.admitDirectly(ctx, addresses)
-		}
-		return response, err
-	})
+	}, "The node is replaced and can be stopped.", callReplaceNode)
 	return newParentCommand("node", "Add, drain, remove or replace nodes", add, drain, remove, replace)
 }
 
-func callAddNodes(ctx context.Context, admin *failoverClient, _ string, addresses []string) (*wqkvv1.MembershipResponse, error) {
+func callAddNodes(ctx context.Context, admin *failoverClient, _ departingNode, addresses []string) (*wqkvv1.MembershipResponse, error) {
 	readmittedNames, err := admin.admitDirectly(ctx, addresses)
 	if err != nil {
 		return nil, err
@@ -68,10 +57,6 @@ func callAddNodes(ctx context.Context, admin *failoverClient, _ string, addresse
 	}
 	response.ReadmittedNodes = slices.Compact(slices.Sorted(slices.Values(append(readmittedNames, response.ReadmittedNodes...))))
 	return response, nil
-}
-
-func callRemoveNode(ctx context.Context, admin *failoverClient, name string, _ []string) (*wqkvv1.MembershipResponse, error) {
-	return callWithFailover(ctx, admin, wqkvv1connect.AdminClient.RemoveNode, &wqkvv1.RemoveNodeRequest{Node: name})
 }
 
 // addMembershipAction makes command start a change with call, and show progress until the moves finish.
@@ -90,7 +75,13 @@ func addMembershipAction(command *cobra.Command, doneMessage string, call member
 			return err
 		}
 		admin := newFailoverClient(command, flags)
-		response, err := call(ctx, admin, name, addresses)
+		var departing departingNode
+		if command.Name() != "add" {
+			if departing, err = identifyDepartingNode(ctx, admin, name); err != nil {
+				return err
+			}
+		}
+		response, err := call(ctx, admin, departing, addresses)
 		if err != nil {
 			return err
 		}
@@ -110,7 +101,7 @@ func addMembershipAction(command *cobra.Command, doneMessage string, call member
 		var status *wqkvv1.ClusterStatus
 		if err := pollUntilDone(ctx, admin.progress, func() (string, error) {
 			if !response.GetDone() {
-				next, err := pollChange(ctx, admin, name, addresses)
+				next, err := pollChange(ctx, admin, departing, addresses)
 				if err != nil {
 					return "", err
 				}
@@ -125,7 +116,7 @@ func addMembershipAction(command *cobra.Command, doneMessage string, call member
 				absence := describeAbsentNodes(status, response.GetJoiningNodes())
 				if absence != "" && err == nil {
 					// A copy at a new address can take its peers' addresses only once it has replayed its log.
-					_, err = call(ctx, admin, name, addresses)
+					_, err = call(ctx, admin, departing, addresses)
 				}
 				return absence, err
 			}

@@ -21,8 +21,12 @@ func isTransientError(err error) bool {
 	}, failure.Code())
 }
 
-// runSlowStep calls step, and prints line if that takes longer than slowCallDelay.
+// runSlowStep calls step, and prints line if that takes longer than slowCallDelay. A nil logger prints nothing.
 func (p *progressLogger) runSlowStep(line string, step func()) {
+	if p == nil {
+		step()
+		return
+	}
 	done := make(chan struct{})
 	go func() {
 		defer close(done)

@@ -49,6 +49,8 @@ const (
 	AdminAddNodesProcedure = "/wqkv.v1.Admin/AddNodes"
 	// AdminAdmitNodeProcedure is the fully-qualified name of the Admin's AdmitNode RPC.
 	AdminAdmitNodeProcedure = "/wqkv.v1.Admin/AdmitNode"
+	// AdminIdentifyNodeProcedure is the fully-qualified name of the Admin's IdentifyNode RPC.
+	AdminIdentifyNodeProcedure = "/wqkv.v1.Admin/IdentifyNode"
 	// AdminDrainNodeProcedure is the fully-qualified name of the Admin's DrainNode RPC.
 	AdminDrainNodeProcedure = "/wqkv.v1.Admin/DrainNode"
 	// AdminRemoveNodeProcedure is the fully-qualified name of the Admin's RemoveNode RPC.
@@ -101,6 +103,9 @@ type AdminClient interface {
 	// AdmitNode lets the node that is asked join a cluster with its empty or copied data directory.
 	// AddNodes calls it. Call it yourself only if every node is a copy, so that none serves AddNodes.
 	AdmitNode(context.Context, *connect.Request[v1.AdmitNodeRequest]) (*connect.Response[v1.AdmitNodeResponse], error)
+	// IdentifyNode returns the ID of the newest node of a name. A removed node's name can pass to a new node,
+	// so a caller that repeats DrainNode, RemoveNode or ReplaceNode gets the ID first, and sends it as node_id.
+	IdentifyNode(context.Context, *connect.Request[v1.IdentifyNodeRequest]) (*connect.Response[v1.IdentifyNodeResponse], error)
 	// DrainNode starts to move all replicas off a node.
 	DrainNode(context.Context, *connect.Request[v1.DrainNodeRequest]) (*connect.Response[v1.MembershipResponse], error)
 	// RemoveNode drains a node, and removes it once no vote table names it.
@@ -109,7 +114,7 @@ type AdminClient interface {
 	// ReplaceNode gives a node's replicas to a new node, then removes it like RemoveNode.
 	// Repeat the call until done is true.
 	ReplaceNode(context.Context, *connect.Request[v1.ReplaceNodeRequest]) (*connect.Response[v1.MembershipResponse], error)
-	// GetSettings returns the cluster's settings, from the map of the node that is asked.
+	// GetSettings returns the cluster's settings, from the newest map that the node can get.
 	GetSettings(context.Context, *connect.Request[v1.GetSettingsRequest]) (*connect.Response[v1.SettingList], error)
 	// SetSettings changes settings in one step, under load, and returns all of them. A repeat changes nothing.
 	SetSettings(context.Context, *connect.Request[v1.SetSettingsRequest]) (*connect.Response[v1.SettingList], error)
@@ -192,6 +197,12 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			httpClient,
 			baseURL+AdminAdmitNodeProcedure,
 			connect.WithSchema(adminMethods.ByName("AdmitNode")),
+			connect.WithClientOptions(opts...),
+		),
+		identifyNode: connect.NewClient[v1.IdentifyNodeRequest, v1.IdentifyNodeResponse](
+			httpClient,
+			baseURL+AdminIdentifyNodeProcedure,
+			connect.WithSchema(adminMethods.ByName("IdentifyNode")),
 			connect.WithClientOptions(opts...),
 		),
 		drainNode: connect.NewClient[v1.DrainNodeRequest, v1.MembershipResponse](
@@ -291,6 +302,7 @@ type adminClient struct {
 	reweight         *connect.Client[v1.ReweightRequest, v1.ShardStatus]
 	addNodes         *connect.Client[v1.AddNodesRequest, v1.MembershipResponse]
 	admitNode        *connect.Client[v1.AdmitNodeRequest, v1.AdmitNodeResponse]
+	identifyNode     *connect.Client[v1.IdentifyNodeRequest, v1.IdentifyNodeResponse]
 	drainNode        *connect.Client[v1.DrainNodeRequest, v1.MembershipResponse]
 	removeNode       *connect.Client[v1.RemoveNodeRequest, v1.MembershipResponse]
 	replaceNode      *connect.Client[v1.ReplaceNodeRequest, v1.MembershipResponse]
@@ -345,6 +357,11 @@ func (c *adminClient) AddNodes(ctx context.Context, req *connect.Request[v1.AddN
 // AdmitNode calls wqkv.v1.Admin.AdmitNode.
 func (c *adminClient) AdmitNode(ctx context.Context, req *connect.Request[v1.AdmitNodeRequest]) (*connect.Response[v1.AdmitNodeResponse], error) {
 	return c.admitNode.CallUnary(ctx, req)
+}
+
+// IdentifyNode calls wqkv.v1.Admin.IdentifyNode.
+func (c *adminClient) IdentifyNode(ctx context.Context, req *connect.Request[v1.IdentifyNodeRequest]) (*connect.Response[v1.IdentifyNodeResponse], error) {
+	return c.identifyNode.CallUnary(ctx, req)
 }
 
 // DrainNode calls wqkv.v1.Admin.DrainNode.
@@ -439,6 +456,9 @@ type AdminHandler interface {
 	// AdmitNode lets the node that is asked join a cluster with its empty or copied data directory.
 	// AddNodes calls it. Call it yourself only if every node is a copy, so that none serves AddNodes.
 	AdmitNode(context.Context, *connect.Request[v1.AdmitNodeRequest]) (*connect.Response[v1.AdmitNodeResponse], error)
+	// IdentifyNode returns the ID of the newest node of a name. A removed node's name can pass to a new node,
+	// so a caller that repeats DrainNode, RemoveNode or ReplaceNode gets the ID first, and sends it as node_id.
+	IdentifyNode(context.Context, *connect.Request[v1.IdentifyNodeRequest]) (*connect.Response[v1.IdentifyNodeResponse], error)
 	// DrainNode starts to move all replicas off a node.
 	DrainNode(context.Context, *connect.Request[v1.DrainNodeRequest]) (*connect.Response[v1.MembershipResponse], error)
 	// RemoveNode drains a node, and removes it once no vote table names it.
@@ -447,7 +467,7 @@ type AdminHandler interface {
 	// ReplaceNode gives a node's replicas to a new node, then removes it like RemoveNode.
 	// Repeat the call until done is true.
 	ReplaceNode(context.Context, *connect.Request[v1.ReplaceNodeRequest]) (*connect.Response[v1.MembershipResponse], error)
-	// GetSettings returns the cluster's settings, from the map of the node that is asked.
+	// GetSettings returns the cluster's settings, from the newest map that the node can get.
 	GetSettings(context.Context, *connect.Request[v1.GetSettingsRequest]) (*connect.Response[v1.SettingList], error)
 	// SetSettings changes settings in one step, under load, and returns all of them. A repeat changes nothing.
 	SetSettings(context.Context, *connect.Request[v1.SetSettingsRequest]) (*connect.Response[v1.SettingList], error)
@@ -526,6 +546,12 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		AdminAdmitNodeProcedure,
 		svc.AdmitNode,
 		connect.WithSchema(adminMethods.ByName("AdmitNode")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminIdentifyNodeHandler := connect.NewUnaryHandler(
+		AdminIdentifyNodeProcedure,
+		svc.IdentifyNode,
+		connect.WithSchema(adminMethods.ByName("IdentifyNode")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminDrainNodeHandler := connect.NewUnaryHandler(
@@ -630,6 +656,8 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 			adminAddNodesHandler.ServeHTTP(w, r)
 		case AdminAdmitNodeProcedure:
 			adminAdmitNodeHandler.ServeHTTP(w, r)
+		case AdminIdentifyNodeProcedure:
+			adminIdentifyNodeHandler.ServeHTTP(w, r)
 		case AdminDrainNodeProcedure:
 			adminDrainNodeHandler.ServeHTTP(w, r)
 		case AdminRemoveNodeProcedure:
@@ -697,6 +725,10 @@ func (UnimplementedAdminHandler) AddNodes(context.Context, *connect.Request[v1.A
 
 func (UnimplementedAdminHandler) AdmitNode(context.Context, *connect.Request[v1.AdmitNodeRequest]) (*connect.Response[v1.AdmitNodeResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.Admin.AdmitNode is not implemented"))
+}
+
+func (UnimplementedAdminHandler) IdentifyNode(context.Context, *connect.Request[v1.IdentifyNodeRequest]) (*connect.Response[v1.IdentifyNodeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wqkv.v1.Admin.IdentifyNode is not implemented"))
 }
 
 func (UnimplementedAdminHandler) DrainNode(context.Context, *connect.Request[v1.DrainNodeRequest]) (*connect.Response[v1.MembershipResponse], error) {
