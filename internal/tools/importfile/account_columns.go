@@ -7,9 +7,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"bunting.example/wqkv/internal/core/command"
 )
@@ -25,6 +28,9 @@ const (
 
 // ruleColumnNames are in the order of an export. They have a meaning only beside an asset.
 var ruleColumnNames = []string{minBalanceColumnName, maxBalanceColumnName, debitsBlockedColumnName, creditsBlockedColumnName, closedColumnName}
+
+// missingAssetPattern adds to missingValuePattern what other programs write for no value, and a failed lookup in a spreadsheet.
+var missingAssetPattern = regexp.MustCompile(missingValuePattern.String() + `|^(nil|NaT|undefined|true|false|n\.a\.?)$`)
 
 // AccountOptions make every row an account. At most one field is set.
 type AccountOptions struct {
@@ -81,7 +87,7 @@ func (c *accountColumns) readAccount(value string, cells []namedCell) (_ *comman
 			return nil, nil, fmt.Errorf("column %q occurs twice", cell.name)
 		case text != "":
 			usedNames = append(usedNames, cell.name)
-			if err := c.readCell(account, cell.name, text); err != nil {
+			if err := c.readCell(account, cell.name, text, cell.jsonKind); err != nil {
 				return nil, nil, fmt.Errorf("column %q: %s %w", cell.name, quoteCell(text), err)
 			}
 		}
@@ -93,18 +99,21 @@ func (c *accountColumns) readAccount(value string, cells []namedCell) (_ *comman
 }
 
 // readCell returns an error that completes the sentence "X ...".
-func (c *accountColumns) readCell(account *command.Account, name, text string) (err error) {
+func (c *accountColumns) readCell(account *command.Account, name, text string, kind jsontext.Kind) (err error) {
 	rules := &account.Rules
 	switch name {
 	case c.assetName:
+		if kind == 't' || kind == 'f' {
+			return errors.New("is a JSON Boolean, expected the name of an asset")
+		}
 		if c.options.Asset != "" && text != c.options.Asset {
 			return fmt.Errorf("differs from --asset %s", c.options.Asset)
 		}
 		account.Asset = strings.Clone(text)
 	case minBalanceColumnName:
-		rules.MinBalance, err = c.parseBound(text)
+		rules.MinBalance, err = c.parseBound(text, kind)
 	case maxBalanceColumnName:
-		rules.MaxBalance, err = c.parseBound(text)
+		rules.MaxBalance, err = c.parseBound(text, kind)
 	case debitsBlockedColumnName:
 		rules.DebitsBlocked, err = parseSwitch(text)
 	case creditsBlockedColumnName:
@@ -115,11 +124,11 @@ func (c *accountColumns) readCell(account *command.Account, name, text string) (
 	return err
 }
 
-func (c *accountColumns) parseBound(text string) (int64, error) {
+func (c *accountColumns) parseBound(text string, kind jsontext.Kind) (int64, error) {
 	if isZeroDash(text) {
 		return 0, errors.New("could mean 0 or no bound; write 0, or leave the cell empty")
 	}
-	canonical, err := c.amounts.parseAmount(text)
+	canonical, err := c.amounts.parseField(text, kind)
 	if err != nil {
 		return 0, err
 	}

@@ -26,7 +26,18 @@ func TestAccountsAreReadOnlyWhereTheyAreMeant(t *testing.T) {
 		{`{"key":"a/1","value":5,"account_asset":"USD","closed":false,"max_balance":null}`, jsonLines, "1 accounts"},
 		{accountRow + `{"key":"a/1","value":5,"account_asset":null,"min_balance":null}`, jsonLines, "1 accounts"},
 		{`{"key":"a/1","value":5,"closed":true}`, jsonLines, "0 accounts"},
+		{"key,value,currency\na/1,0,USD\na/2,0,USD\n", ReadOptions{Accounts: byFlag}, "2 accounts map[USD:0]"},
+		{"key,value,name\na/1,5,Alice\na/2,0,Bob\n", ReadOptions{Accounts: byFlag}, "2 accounts map[USD:5]"},
+		{"key,value,currency\na/1,5,NULL\n", ReadOptions{Accounts: byColumn, Verbatim: true}, "1 accounts map[NULL:5]"},
 
+		{"key,value,currency\na/1,5,USD\na/2,0,EUR\n", ReadOptions{Accounts: byFlag}, `has the values ["eur" "usd"]`},
+		{"key,value,held_in\na/1,5,USD\na/2,0,gold\n", ReadOptions{Accounts: byFlag}, "pass --asset-column"},
+		{"key,value,held_in\na/1,0,EUR\n", ReadOptions{Accounts: byFlag}, "pass --asset-column"},
+		{"key,value,currency\na/1,5,USD\na/2,7,NULL\n", ReadOptions{Accounts: byColumn}, `line 3: asset "NULL" marks a missing value`},
+		{"key,value,account_asset\na/1,5,nan\n", ReadOptions{}, `asset "nan" marks a missing value`},
+		{"key,value,account_asset\na/1,5,FALSE\n", ReadOptions{}, `asset "FALSE" marks a missing value`},
+		{`{"key":"a/1","value":5,"account_asset":"None"}`, jsonLines, `asset "None" marks a missing value`},
+		{`{"key":"a/1","value":5,"account_asset":false}`, jsonLines, "is a JSON Boolean"},
 		{"key,value,currency\na/1,5,USD\na/2,7,JPY\n", ReadOptions{Accounts: byFlag}, "pass --asset-column"},
 		{"key,value,account_asset\na/1,5,JPY\n", ReadOptions{Accounts: byFlag}, "differs from --asset USD"},
 		{"key,value,currency\na/1,5,USD\na/2,7,\n", ReadOptions{Accounts: byColumn}, `line 3: column "currency" is empty`},
@@ -55,6 +66,19 @@ func TestAccountsAreReadOnlyWhereTheyAreMeant(t *testing.T) {
 		if !strings.Contains(actual, test.expected) {
 			t.Errorf("%q gave %q, expected %q", test.content, actual, test.expected)
 		}
+	}
+}
+
+func TestJSONNumberInARuleHasNoLocale(t *testing.T) {
+	const content = `{"key":"a/1","balance":1.500,"held":0.0,"min_balance":-1.500,"max_balance":"2.000,5"}`
+	options := ReadOptions{Format: FormatJSONLines, Accounts: AccountOptions{Asset: "KWD"}, Amounts: AmountOptions{DecimalSeparator: ",", DecimalPlaces: 3}}
+	var actual []int64
+	_, err := readJSONLines(strings.NewReader(content), options, func(record Record) error {
+		actual = append(actual, record.Account.Balance, record.Account.Rules.MinBalance, record.Account.Rules.MaxBalance)
+		return nil
+	})
+	if expected := []int64{1500, -1500, 2000500}; err != nil || !slices.Equal(actual, expected) {
+		t.Errorf("the balance and its bounds are %v with error %v, expected %v", actual, err, expected)
 	}
 }
 

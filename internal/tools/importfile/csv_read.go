@@ -124,7 +124,7 @@ func (l *csvLayout) getEscapeMark(cells []string) string {
 func (l *csvLayout) appendOtherCells(otherCells []namedCell, cells []string) []namedCell {
 	for _, column := range l.otherColumns {
 		if column.index < len(cells) {
-			otherCells = append(otherCells, namedCell{column.name, cells[column.index]})
+			otherCells = append(otherCells, namedCell{name: column.name, text: cells[column.index]})
 		}
 	}
 	return otherCells

@@ -94,10 +94,14 @@ func (t *rowTally) observeRecord(record Record) error {
 	return nil
 }
 
-// observeAsset notes an asset that is another spelling of an earlier one. The accounts of the two could never pay each other.
+// observeAsset notes an asset that marks a missing value, or is another spelling of an earlier one. Its accounts could never pay the others.
 func (t *rowTally) observeAsset(record Record) {
 	asset := record.Account.Asset
 	if t.sumsByAsset[asset] != nil || t.assetDoubt != nil {
+		return
+	}
+	if t.options.Accounts.Asset == "" && missingAssetPattern.MatchString(asset) {
+		t.assetDoubt = &LineError{record.Line, fmt.Errorf("asset %s marks a missing value; correct it, or pass --verbatim if that is the asset's name", quoteCell(asset))}
 		return
 	}
 	folded := strings.ToLower(strings.TrimRight(asset, "._-"))

@@ -133,7 +133,7 @@ func (p *jsonRowParser) parseRow(row []byte) (key, value string, err error) {
 	p.otherCells = p.otherCells[:0]
 	for index, field := range p.fields {
 		if index != keyIndex && index != max(valueIndex, base64Index) && field.kind != 'n' {
-			p.otherCells = append(p.otherCells, namedCell{p.names[index], field.text})
+			p.otherCells = append(p.otherCells, namedCell{p.names[index], field.text, field.kind})
 		}
 	}
 	keyField, valueField := p.fields[keyIndex], p.fields[max(valueIndex, base64Index)]
@@ -156,16 +156,20 @@ func (p *jsonRowParser) parseRow(row []byte) (key, value string, err error) {
 	}
 	isAmount := valueField.kind == '0' || p.options.Amounts.isRequired() || valueIndex >= 0 && isAmountColumn(p.names[valueIndex]) && !p.options.AllowsText
 	if err == nil && isAmount && !p.options.Verbatim {
-		amounts := p.options.Amounts
-		if valueField.kind == '0' && amounts.DecimalSeparator != "" {
-			amounts.DecimalSeparator = "." // a JSON number has no locale
-		}
-		value, err = amounts.parseAmount(value)
+		value, err = p.options.Amounts.parseField(value, valueField.kind)
 	}
 	if err != nil {
 		return "", "", fmt.Errorf("value %s %w", quoteCell(valueField.text), err)
 	}
 	return keyField.text, value, nil
+}
+
+// parseField is parseAmount for text of a JSON kind, which is zero in a CSV file.
+func (o AmountOptions) parseField(text string, kind jsontext.Kind) (string, error) {
+	if kind == '0' && o.DecimalSeparator != "" {
+		o.DecimalSeparator = "." // a JSON number has no locale
+	}
+	return o.parseAmount(text)
 }
 
 // splitFields sets p.names and p.fields to the members of the object in row.

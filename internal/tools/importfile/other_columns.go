@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"bunting.example/wqkv/internal/core/command"
 )
 
@@ -44,6 +46,9 @@ type columnProfile struct {
 	// categories is indexed by nonempty, lower-case cell. Beyond maxCategoryCount, other cells add to uncategorizedCount.
 	categories         map[string]cellCategory
 	uncategorizedCount int64
+	// zeroRowCells has up to maxCategoryCount cells of the rows with a zero amount, indexed like categories.
+	// They say nothing about signs or scales, but such a row becomes an account like any other.
+	zeroRowCells map[string]string
 	// complementCount rows have a zero amount and a nonzero number in this column, first on complementLine.
 	complementCount int64
 	complementLine  int
@@ -70,7 +75,11 @@ func newOtherColumns(options ReadOptions) *otherColumns {
 }
 
 // namedCell is a cell, or a JSON field, under its normalized name.
-type namedCell struct{ name, text string }
+type namedCell struct {
+	name, text string
+	// jsonKind is zero in a CSV file.
+	jsonKind jsontext.Kind
+}
 
 // readRow returns the value and the account of the row on line, whose cells besides the key and the value are given. It modifies cells.
 func (c *otherColumns) readRow(value string, cells []namedCell, line int) (string, *command.Account, error) {
@@ -109,7 +118,7 @@ func (c *otherColumns) checkHeldAmount(cells []namedCell) error {
 		if cell.name != heldColumnName || !hasContent(cell.text) || slices.Contains(c.ignoredNames, heldColumnName) {
 			continue
 		}
-		if amount, err := c.options.Amounts.parseAmount(cell.text); err != nil || amount != "0" {
+		if amount, err := c.options.Amounts.parseField(cell.text, cell.jsonKind); err != nil || amount != "0" {
 			return fmt.Errorf("column %q is %s, expected 0: an import would lose money that is held or in transit. Use backup and restore, "+
 				"or export again once it has settled; --ignore-column %[1]s imports the value alone", heldColumnName, quoteCell(cell.text))
 		}
@@ -123,17 +132,20 @@ func (c *otherColumns) observeCell(name, text, amount string, line int) {
 		if len(c.profiles) == maxObservedColumns {
 			return
 		}
-		profile = &columnProfile{name: name, firstLine: line, categories: map[string]cellCategory{}}
+		profile = &columnProfile{name: name, firstLine: line, categories: map[string]cellCategory{}, zeroRowCells: map[string]string{}}
 		c.profiles[name] = profile
 	}
-	if amount == "0" {
-		if strings.ContainsAny(text, nonzeroDigits) && formattedNumberPattern.MatchString(text) {
-			profile.complementCount, profile.complementLine = profile.complementCount+1, cmp.Or(profile.complementLine, line)
-		}
-		return
+	if amount == "0" && strings.ContainsAny(text, nonzeroDigits) && formattedNumberPattern.MatchString(text) {
+		profile.complementCount, profile.complementLine = profile.complementCount+1, cmp.Or(profile.complementLine, line)
 	}
 	text = text[:min(len(text), maxCategoryBytes)]
 	categoryName := strings.TrimSuffix(strings.ToLower(text), ".")
+	if amount == "0" {
+		if profile.zeroRowCells[categoryName] == "" && len(profile.zeroRowCells) < maxCategoryCount {
+			profile.zeroRowCells[strings.Clone(categoryName)] = strings.Clone(text)
+		}
+		return
+	}
 	category, exists := profile.categories[categoryName]
 	if !exists && len(profile.categories) == maxCategoryCount {
 		profile.uncategorizedCount++
@@ -158,6 +170,19 @@ func (p *columnProfile) complementsAmounts(nonzeroCount int64) bool {
 		}
 	}
 	return p.complementCount > 0 && 10*overlapCount <= min(p.complementCount, nonzeroCount)
+}
+
+// listCurrencies returns the sorted categories of all rows, also of those with a zero amount, if the column has currencies or assets.
+func (p *columnProfile) listCurrencies() []string {
+	allRows := columnProfile{name: p.name, categories: maps.Clone(p.categories)}
+	for name, cell := range p.zeroRowCells {
+		allRows.categories[name] = cmp.Or(p.categories[name], cellCategory{firstCell: cell})
+	}
+	isNamed := p.name == "asset" || currencyNamePattern.MatchString(p.name)
+	if !isNamed && !p.profileCurrencies().hasOnlyCurrencies && !allRows.profileCurrencies().hasOnlyCurrencies {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(allRows.categories))
 }
 
 // findScale returns the scale that a unit or currency column states, or "".
@@ -212,6 +237,7 @@ func (c *otherColumns) listDoubts() (doubts []doubt) {
 			doubts = append(doubts, doubt{&LineError{line, cause}, changesSum})
 		}
 		asset := c.options.Accounts.Asset
+		statedAssets := profile.listCurrencies()
 		examples := categories[:min(len(categories), maxExampleCount)]
 		currencies, scale, isNamed := profile.profileCurrencies(), profile.findScale(c.options.Amounts), profile.looksLikeSign()
 		hasAmounts := profile.complementCount > 0 || strings.ContainsAny(strings.Join(categories, ""), nonzeroDigits)
@@ -225,9 +251,9 @@ func (c *otherColumns) listDoubts() (doubts []doubt) {
 		case len(currencies.conflictingCells) > 0 && c.options.Amounts.DecimalPlaces > 0:
 			addDoubt(profile.firstLine, false, "has currencies with unknown or different minor units (%q), but --decimal-places applies to all rows; import each currency separately",
 				currencies.conflictingCells[:min(len(currencies.conflictingCells), maxExampleCount)])
-		case asset != "" && (currencies.hasOnlyCurrencies || name == "asset" || currencyNamePattern.MatchString(name)) &&
-			!slices.Equal(categories, []string{strings.ToLower(asset)}):
-			addDoubt(profile.firstLine, false, "has the values %q, but --asset gives every row the asset %s; pass --asset-column %s instead", examples, asset, quoteCell(name))
+		case asset != "" && statedAssets != nil && !slices.Equal(statedAssets, []string{strings.ToLower(asset)}):
+			addDoubt(profile.firstLine, false, "has the values %q, but --asset gives every row the asset %s; pass --asset-column %s instead",
+				statedAssets[:min(len(statedAssets), maxExampleCount)], asset, quoteCell(name))
 		case currencies.hasOnlyCurrencies:
 		case c.signName == "" && c.couldGiveSign(profile, isNamed):
 			// A source's control total may be that of the unsigned amounts, so it does not overrule a named sign.
