@@ -38,7 +38,7 @@ func (w preparedWrite) convertToResolve() preparedWrite {
 // Outcome is what has become of a write.
 type Outcome string
 
-// The outcomes. The first three are final.
+// The outcomes. After each but OutcomePending, no copy of the write applies.
 const (
 	OutcomeApplied Outcome = "applied"
 	// OutcomeRejected means that the write's condition failed.
@@ -47,7 +47,7 @@ const (
 	OutcomeCanceled Outcome = "canceled"
 	// OutcomePending means that the write is a transfer or a capture whose amount is in transit. Ask again.
 	OutcomePending Outcome = "pending"
-	// OutcomeExpired means that the outcome may have been forgotten.
+	// OutcomeExpired means that the outcome may have been forgotten. The write has no further effect, and a new attempt needs a new identity.
 	OutcomeExpired Outcome = "expired"
 )
 

@@ -39,7 +39,7 @@ func TestWritePaymentsFixture(t *testing.T) {
 
 	ctx, cancel := context.WithCancel(t.Context())
 	var senders sync.WaitGroup
-	senders.Go(func() { _ = sendFixtureTransfers(ctx, store, "backup", false) }) // the reader repeats them
+	senders.Go(func() { _ = sendFixtureTransfers(ctx, store, "backup", paymentsFixture{}) }) // the reader repeats them
 	c.waitUntil(func(context.Context) error {
 		directory := filepath.Join(staging, "backup")
 		requireNoError(t, os.RemoveAll(directory))
@@ -49,7 +49,7 @@ func TestWritePaymentsFixture(t *testing.T) {
 		return nil
 	})
 	senders.Wait()
-	senders.Go(func() { _ = sendFixtureTransfers(ctx, store, "kill", false) })
+	senders.Go(func() { _ = sendFixtureTransfers(ctx, store, "kill", paymentsFixture{}) })
 	time.Sleep(500 * time.Millisecond)
 	requireNoError(t, c.KillNodes(c.Nodes...))
 	cancel()

@@ -42,6 +42,8 @@ type paymentsFixture struct {
 	hasArchive bool
 	// isKeptAtVersion4 means that the cluster under test does not raise its protocol version.
 	isKeptAtVersion4 bool
+	// isRestored means that version 4 has made the cluster by a restore, so it may have forgotten keys.
+	isRestored bool
 }
 
 var paymentsFixtures = []paymentsFixture{
@@ -49,7 +51,7 @@ var paymentsFixtures = []paymentsFixture{
 	{name: "payments-3", hasRareState: true, hasUnkeyedOutcomes: true}, // commit 6a4e5e2
 	{name: "payments-4", hasRareState: true},                           // commit ef65440
 	// Commit ef65440 restored the backup of payments-3, so it has restored holds and identities of both versions.
-	{name: "restored-4", hasRareState: true, hasUnkeyedOutcomes: true},
+	{name: "restored-4", isRestored: true, hasRareState: true, hasUnkeyedOutcomes: true},
 	{name: "payments-5", hasRareState: true, hasArchive: true}, // commit cc1d362a
 }
 
@@ -116,15 +118,19 @@ func (c *testCluster) expectRefusedRepeats(store *client.Client) {
 	}
 }
 
-// sendFixtureTransfers sends the transfers of a phase, each pair's in sequence. With mayBeRefused, those that have an outcome may fail.
-func sendFixtureTransfers(ctx context.Context, store *client.Client, phase string, mayBeRefused bool) error {
+// sendFixtureTransfers sends the transfers of a phase, each pair's in sequence. If fixture refuses repeats, those that have an outcome may fail.
+func sendFixtureTransfers(ctx context.Context, store *client.Client, phase string, fixture paymentsFixture) error {
 	pairErrors := make([]error, fixturePairCount)
 	var workers sync.WaitGroup
 	for pair := range fixturePairCount {
 		workers.Go(func() {
 			for index := 0; index < fixtureTransferCount && pairErrors[pair] == nil; index++ {
-				result, err := store.Transfer(ctx, buildFixtureTransfer(pair, fmt.Sprint(phase, index), 1, 0))
-				isRefused := mayBeRefused && errors.Is(err, client.ErrFailedPrecondition)
+				request := buildFixtureTransfer(pair, fmt.Sprint(phase, index), 1, 0)
+				if fixture.isRestored && !fixture.isKeptAtVersion4 {
+					request.FirstSentAt = time.Now() // no horizon covers it, so only its record keeps a repeat from applying
+				}
+				result, err := store.Transfer(ctx, request)
+				isRefused := fixture.refusesRepeats() && errors.Is(err, client.ErrFailedPrecondition)
 				if !isRefused && (err != nil || !result.Applied) {
 					pairErrors[pair] = errors.Join(err, fmt.Errorf("transfer %s%d of pair %d returned %+v", phase, index, pair, result))
 				}
@@ -154,7 +160,7 @@ func (c *testCluster) verifyFixturePayments(fixture paymentsFixture) {
 		c.sendClosedPayments(store)
 	}
 	for _, phase := range []string{"backup", "kill"} {
-		requireNoError(c.t, sendFixtureTransfers(ctx, store, phase, fixture.refusesRepeats()))
+		requireNoError(c.t, sendFixtureTransfers(ctx, store, phase, fixture))
 	}
 	for pair := range fixturePairCount {
 		request, paid := buildFixtureTransfer(pair, "", 0, 0), 110+2*fixtureTransferCount

@@ -5,6 +5,7 @@ func init() {
 		archive   = "core/outcome/archive.go"
 		check     = "core/outcome/check.go"
 		retention = "core/outcome/retention.go"
+		rules     = "core/outcome/forgetting.go"
 		twins     = "TestArchivedStoreAnswersAsOneThatNeverFreezes"
 		drop      = "TestDroppedFileForgetsOnlyItsPeriod"
 		jump      = "TestJumpOfWallClocksShortensNoRetention"
@@ -66,20 +67,20 @@ func init() {
 			original: "s.legacy == nil && s.outcomes.HasClosing(digest.Identity)", replacement: "false",
 		},
 		{
-			name: "drop_raises_no_horizon", file: retention, testName: drop,
-			original: "max(r.sentHorizonMs, horizonMs)", replacement: "max(r.sentHorizonMs, 0)",
+			name: "drop_raises_no_horizon", file: rules, testName: drop,
+			original: "max(r.sentHorizonMs, r.ComputeDropHorizonMs(maxTime, nowMs))", replacement: "max(r.sentHorizonMs, 0)",
 		},
 		{
-			name: "drop_admits_undated_resend", file: retention, testName: drop,
+			name: "drop_admits_undated_resend", file: rules, testName: "TestDropAtVersion5RequiresFirstSend",
 			original: "r.requiresFirstSend = true", replacement: "",
 		},
 		{
-			name: "drop_trusts_time_of_freeze", file: retention, testName: undated,
-			original: "max(r.sentHorizonMs, nowMs)", replacement: "max(r.sentHorizonMs, 0)",
+			name: "drop_trusts_time_of_freeze", file: rules, testName: undated,
+			original: "max(horizonMs, nowMs)", replacement: "max(horizonMs, 0)",
 		},
 		{
-			name: "drop_omits_clock_lead", file: retention, testName: undated,
-			original: "horizonMs + maxSenderClockLead.Milliseconds()", replacement: "horizonMs",
+			name: "drop_omits_clock_lead", file: rules, testName: undated,
+			original: " + maxSenderClockLead.Milliseconds()", replacement: "",
 		},
 		{
 			name: "older_map_admits_undated_resend", file: retention, testName: "TestChangesOfRetentionMakeNoForgottenWriteNew",

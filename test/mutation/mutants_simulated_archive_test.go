@@ -29,7 +29,7 @@ func init() {
 		},
 		{
 			name: "drop_keeps_horizon", file: "core/outcome/archive.go", testName: drops,
-			original: "s.forgetPeriod(file.MaxTime, drop.UnixMs)", replacement: "",
+			original: "s.forgetFile(file.MaxTime, drop.UnixMs)", replacement: "",
 		},
 		{
 			name: "retention_ends_at_seal", file: "core/outcome/retention.go", testName: "TestFiniteRetentionExpiresFiles",

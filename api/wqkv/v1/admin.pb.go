@@ -438,7 +438,7 @@ type DropArchiveFileResponse struct {
 	Shard       uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	RecordCount uint64                 `protobuf:"varint,3,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
 	// A write to the shard that was first sent before this time, and has no record in another file, is refused as expired.
-	// If the shard ever had a write without first_sent_at, so is one that was first sent before the drop.
+	// If the shard ever had a write without first_sent_at, it is at least the time of the drop, and can be up to 10 minutes later.
 	SentBefore *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=sent_before,json=sentBefore,proto3" json:"sent_before,omitempty"`
 	// The file has history, so no write is refused. The shard loses record_count changes, all from before sent_before.
 	IsHistory     bool `protobuf:"varint,5,opt,name=is_history,json=isHistory,proto3" json:"is_history,omitempty"`

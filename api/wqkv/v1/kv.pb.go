@@ -1114,7 +1114,7 @@ type ResolveResponse struct {
 	//	canceled  it had not arrived, and never takes effect. A new attempt needs a new identity.
 	//	          After a canceled Capture the hold stays open for a Void, and the reverse.
 	//	pending   it is a transfer or a capture whose amount is in transit. Ask again.
-	//	expired   its outcome may have been forgotten.
+	//	expired   its outcome may have been forgotten, and no copy applies from now on.
 	Outcome string `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// Absent if the outcome is pending or expired.
 	Applied *bool `protobuf:"varint,2,opt,name=applied,proto3,oneof" json:"applied,omitempty"`

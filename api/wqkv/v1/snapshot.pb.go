@@ -298,8 +298,10 @@ type ShardPart struct {
 	History *ShardHistory `protobuf:"bytes,42,opt,name=history,proto3" json:"history,omitempty"`
 	// Set if the shard has ever had an account, or a part in a payment with several legs. No link shows whether two copies agree on those.
 	HasLedgerState bool `protobuf:"varint,43,opt,name=has_ledger_state,json=hasLedgerState,proto3" json:"has_ledger_state,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From protocol version 6, in the first part: the shard has never had the outcome of an idempotency key without first_sent_at.
+	HasOnlyDatedRecords bool `protobuf:"varint,136,opt,name=has_only_dated_records,json=hasOnlyDatedRecords,proto3" json:"has_only_dated_records,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ShardPart) Reset() {
@@ -486,6 +488,13 @@ func (x *ShardPart) GetHasLedgerState() bool {
 	return false
 }
 
+func (x *ShardPart) GetHasOnlyDatedRecords() bool {
+	if x != nil {
+		return x.HasOnlyDatedRecords
+	}
+	return false
+}
+
 type ShardHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The position of the shard's last change, and the sum of the checksums of all its changes. The feed continues after it.
@@ -637,7 +646,7 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\rreads_secrets\x18\t \x01(\bR\freadsSecrets\x12%\n" +
 	"\x0eformat_version\x18\n" +
 	" \x01(\rR\rformatVersion\x12,\n" +
-	"\x12max_format_version\x18\v \x01(\rR\x10maxFormatVersion\"\x9e\a\n" +
+	"\x12max_format_version\x18\v \x01(\rR\x10maxFormatVersion\"\xd4\a\n" +
 	"\tShardPart\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.wqkv.v1.EntryR\aentries\x12\x1f\n" +
@@ -667,7 +676,8 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\x11identity_horizons\x18( \x01(\fR\x10identityHorizons\x12'\n" +
 	"\x0farchive_catalog\x18) \x01(\fR\x0earchiveCatalog\x12/\n" +
 	"\ahistory\x18* \x01(\v2\x15.wqkv.v1.ShardHistoryR\ahistory\x12(\n" +
-	"\x10has_ledger_state\x18+ \x01(\bR\x0ehasLedgerState\"\x8b\x01\n" +
+	"\x10has_ledger_state\x18+ \x01(\bR\x0ehasLedgerState\x124\n" +
+	"\x16has_only_dated_records\x18\x88\x01 \x01(\bR\x13hasOnlyDatedRecords\"\x8b\x01\n" +
 	"\fShardHistory\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\x12!\n" +

@@ -25,6 +25,9 @@ func (c *Catalog) GetLastTail() uint64 { return c.lastTail }
 // GetHorizon returns the time before which records may be missing. It is 0 while none has expired or been dropped.
 func (c *Catalog) GetHorizon() Time { return max(c.expiryHorizon, c.lossHorizon) }
 
+// GetLossHorizon returns a time after the records of every dropped file, or 0.
+func (c *Catalog) GetLossHorizon() Time { return c.lossHorizon }
+
 // ListFiles yields the files that a lookup of hashes must read. For any one hash, they are newest first.
 // With AllHashes it yields every file that a replica must keep, once.
 func (c *Catalog) ListFiles(hashes Range) iter.Seq[*Descriptor] {

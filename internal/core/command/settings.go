@@ -15,6 +15,8 @@ type Settings struct {
 	Revision uint64
 	// HistoryOffRevision is that of the last change that turned history off, or 0. A shard that has missed it deletes its history.
 	HistoryOffRevision uint64
+	// FiniteRevision is that of the last change of IdempotencyRetention from unlimited, or 0. It starts the retention of every key again.
+	FiniteRevision uint64
 	// HistoryRetention is 0 if history is off.
 	HistoryRetention, IdempotencyRetention, RequestRetention time.Duration
 	IsReadOnly, RequiresFirstSend                            bool
@@ -30,6 +32,7 @@ func (s *Settings) Supersedes(mapSettings *Settings) bool {
 func (s *Settings) AppendTo(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, s.Revision)
 	dst = binary.AppendUvarint(dst, s.HistoryOffRevision)
+	dst = binary.AppendUvarint(dst, s.FiniteRevision)
 	for _, retention := range [...]time.Duration{s.HistoryRetention, s.IdempotencyRetention, s.RequestRetention} {
 		dst = binary.AppendUvarint(dst, uint64(retention))
 	}
@@ -43,6 +46,7 @@ func ReadSettings(reader *codec.Reader) Settings {
 	return Settings{
 		Revision:             reader.Uvarint(),
 		HistoryOffRevision:   reader.Uvarint(),
+		FiniteRevision:       reader.Uvarint(),
 		HistoryRetention:     time.Duration(reader.Count(math.MaxInt64)),
 		IdempotencyRetention: time.Duration(reader.Count(math.MaxInt64)),
 		RequestRetention:     time.Duration(reader.Count(math.MaxInt64)),

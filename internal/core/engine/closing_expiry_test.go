@@ -26,6 +26,7 @@ func (c *paymentCluster) repeatCaptureAcrossExpiry(hold command.Command) {
 	c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK)
 	c.submitByKey(1, capture)
 	c.completeNextCredit()
+	c.requireFirstSend()
 	lifetime, precision := c.getKeyLifetime()
 	c.Advance(lifetime - precision)
 	var repeats []*scripted.Request

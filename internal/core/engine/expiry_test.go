@@ -74,6 +74,7 @@ func checkKeyThatArrivesDuringPause(t *testing.T, c *paymentCluster) {
 	leader.engine.Flush()
 	leader.crashed = false
 	expectedVersion := c.ExpectStatus(added, command.StatusOK).Version
+	c.requireFirstSend()
 	c.Advance(startTime + idempotencyRetention - 10*stepInterval - c.Now)
 	if version := c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement("a")), command.StatusOK).Version; version != expectedVersion {
 		t.Fatalf("a resend within the retention has version %d, expected %d", version, expectedVersion)

@@ -46,6 +46,7 @@ func TestDatedKeysLeaveMemoryAndAreSettledAfterRebootBesideDeadNodes(t *testing.
 		leader := c.rebootBesideDeadNodes(clockError)
 		increment := c.buildDatedIncrement("applied")
 		first := c.ExpectStatus(c.submitByKey(leader, increment), command.StatusOK)
+		c.requireFirstSend()
 		c.Advance(3 * idempotencyRetention)
 		if status := c.getStatus(leader).Archive; status.TailBytes != 0 || status.FileCount != 1 {
 			t.Errorf("the archive is %+v, expected the record in a file", status)
@@ -64,6 +65,7 @@ func TestUndatedKeysAreKeptAfterRebootBesideDeadNodes(t *testing.T) {
 		leader := c.rebootBesideDeadNodes(-2 * time.Minute)
 		resolve := c.buildResolve("applied", c.getUnixMs())
 		c.ExpectStatus(c.submitByKey(leader, c.buildKeyedIncrement("applied")), command.StatusOK)
+		c.requireFirstSend()
 		c.Advance(3 * idempotencyRetention)
 		if count := c.getStatus(leader).Store.Payments.IdempotencyCount; count != 1 {
 			t.Errorf("at version %d, the leader has %d idempotency keys, expected 1", version, count)

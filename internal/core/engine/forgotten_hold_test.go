@@ -33,6 +33,7 @@ func TestRerunOfHoldWithDelayedCaptureDebitsOnce(t *testing.T) {
 			}
 		}
 		c.submitByKey(1, capture)
+		c.requireFirstSend()
 		c.Advance(idempotencyRetention * 5 / 4)
 		expectNoNewHold()
 		c.completeNextCredit()
@@ -43,6 +44,11 @@ func TestRerunOfHoldWithDelayedCaptureDebitsOnce(t *testing.T) {
 
 		lifetime, _ := c.getKeyLifetime()
 		c.Advance(lifetime - idempotencyRetention*3/4)
+		if c.clusterMap.Supports(protocol.Version5) {
+			c.expectFirstSendRefusal(1, hold)
+			c.expectBalances(3, "70", "130")
+			return
+		}
 		c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK)
 		c.expectBalances(3, "40", "130")
 	})

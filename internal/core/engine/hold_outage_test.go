@@ -93,7 +93,11 @@ func TestIdleTimeBeforeHoldDoesNotExtendItAfterPowerLoss(t *testing.T) {
 	c := startPaymentCluster(t)
 	c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement("earlier")), command.StatusOK)
 	c.waitForIdempotencyExpiry()
-	c.ExpectStatus(c.submitByKey(1, c.buildHold("a", timeout)), command.StatusOK)
+	hold := c.buildHold("a", timeout)
+	if c.clusterMap.RequiresFirstSend {
+		hold.FirstSentMs = c.getUnixMs()
+	}
+	c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK)
 	c.start(allNodes...)
 	leader := c.WaitForLeader(allNodes...)
 	c.Advance(timeout + settleDelay)

@@ -22,6 +22,7 @@ func (c *paymentCluster) buildResolve(idempotencyKey string, firstSentMs int64) 
 
 func (c *paymentCluster) waitForIdempotencyExpiry() {
 	c.T.Helper()
+	c.requireFirstSend()
 	c.Advance(2 * idempotencyRetention)
 	if count := c.getStatus(1).Store.Payments.IdempotencyCount; count != 0 {
 		c.T.Fatalf("%d idempotency keys remain after twice the retention, expected 0", count)
@@ -39,6 +40,7 @@ func TestOneWrongClockDoesNotMoveIdempotencyHorizon(t *testing.T) {
 			c.Advance(3 * time.Second)
 			firstSentMs := c.getUnixMs()
 			c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement("applied")), command.StatusOK)
+			c.requireFirstSend()
 			c.Advance(2 * idempotencyRetention)
 			if result := c.WaitForResult(c.submitByKey(1, c.buildResolve("applied", firstSentMs))); result.Reason == command.ReasonCanceled {
 				t.Fatal("Resolve answered canceled for a write that was applied")
@@ -60,6 +62,7 @@ func TestBriefJumpOfAllClocksDoesNotMoveIdempotencyHorizon(t *testing.T) {
 	c.shiftClocks(48 * time.Hour)
 	c.Advance(15 * time.Second) // admission believes a jump after 10 s, and expiry after request_retention
 	c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement("applied")), command.StatusOK)
+	c.requireFirstSend()
 	c.Advance(5 * time.Second)
 	c.shiftClocks(0)
 	c.waitForIdempotencyExpiry()

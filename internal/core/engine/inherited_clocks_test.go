@@ -117,6 +117,7 @@ func TestKeysExpireAfterRestartWithHalfOfPeersDeadIfClocksConfirmAgreedTime(t *t
 		leader := c.WaitForLeader(allNodes...)
 		resolve := c.buildResolve("a", c.getUnixMs()+min(clockError, 0).Milliseconds())
 		c.ExpectStatus(c.submitByKey(leader, c.buildKeyedIncrement("a")), command.StatusOK)
+		c.requireFirstSend()
 		c.Advance(2 * idempotencyRetention)
 		if count := c.getStatus(leader).Store.Payments.IdempotencyCount; count != expectedCount {
 			t.Errorf("with the clock error %v, %d keys remain, expected %d", clockError, count, expectedCount)

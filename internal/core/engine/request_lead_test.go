@@ -119,6 +119,7 @@ func TestFastMinorityMakesNoClosedHoldLookMissing(t *testing.T) {
 			hold := c.buildHoldAhead(lead)
 			c.ExpectStatus(c.submitByKey(leader, hold), command.StatusOK)
 			c.ExpectStatus(c.submitByKey(leader, deriveClosing(command.Void, hold)), command.StatusOK)
+			c.requireFirstSend()
 			c.setAllClockErrors(0)
 			c.restartProcess(allNodes[len(clockErrors):]...)
 			c.Advance(3 * idempotencyRetention)

@@ -21,6 +21,7 @@ func TestCanceledCaptureStaysCanceledAcrossLeaders(t *testing.T) {
 	second := c.WaitForLeader(2, 3, 4, 5)
 	c.expectReason(c.submitByKey(second, capture.BuildResolve()), command.StatusRejected, command.ReasonCanceled)
 	c.Heal()
+	c.requireFirstSend()
 	c.Advance(2 * idempotencyRetention)
 
 	failed := c.WaitForLeader(allNodes...)

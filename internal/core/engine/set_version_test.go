@@ -82,6 +82,7 @@ func TestNewClusterStartsAtLatestVersion(t *testing.T) {
 	c.start(3, 4)
 	c.waitForRecovery(allNodes...)
 	c.finishDelivery(c.buildPayment(command.Capture, "hold"), 1)
+	c.requireFirstSend()
 	c.Advance(2 * idempotencyRetention)
 	c.expectBalances(3, "40", "160")
 	c.expectEqualReplicas()

@@ -51,6 +51,7 @@ func TestResolveCancelsNoAppliedWriteAfterClockCorrection(t *testing.T) {
 	c.Advance(15 * time.Second)
 	resolve := c.buildResolve("applied", c.getUnixMs()+correction.Milliseconds())
 	c.ExpectStatus(c.submitByKey(1, c.buildKeyedIncrement("applied")), command.StatusOK)
+	c.requireFirstSend()
 	c.Advance(idempotencyRetention * 5 / 4)
 	if result := c.WaitForResult(c.submitByKey(1, resolve)); result.Reason == command.ReasonCanceled {
 		t.Fatal("Resolve answered canceled for a write that was applied")
@@ -79,6 +80,7 @@ func TestSlowMinorityAfterRestartCancelsNoAppliedWrite(t *testing.T) {
 	c.restartProcess(allNodes...)
 	leader, resolve := c.WaitForLeader(allNodes...), c.buildResolve("applied", c.getUnixMs())
 	c.ExpectStatus(c.submitByKey(leader, c.buildKeyedIncrement("applied")), command.StatusOK)
+	c.requireFirstSend()
 	c.Advance(2 * idempotencyRetention)
 	c.ExpectStatus(c.submitByKey(leader, resolve), command.StatusOK)
 }
@@ -101,6 +103,7 @@ func (c *paymentCluster) expectNoHorizonFromFastMinority(write command.Command) 
 	c.shiftClocks(clockJump)
 	put := c.BuildPut("1")
 	c.ExpectStatus(c.submitByKey(1, write), command.StatusOK)
+	c.requireFirstSend()
 	c.Advance(2 * idempotencyRetention)
 	put.Key, put.RequestID = c.from, c.BuildWrite(command.Put).RequestID
 	for range 2 {

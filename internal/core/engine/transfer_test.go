@@ -291,6 +291,7 @@ func TestIdempotencyKeySurvivesClockJumpAndRestart(t *testing.T) {
 	add := c.buildPayment(command.Add, "a")
 	add.Add.Delta, add.Add.MaxBalance = 1, command.NoMaxBalance
 	first := c.ExpectStatus(c.submitByKey(1, add), command.StatusOK)
+	c.requireFirstSend()
 	c.shiftClocks(48 * time.Hour)
 	c.Advance(idempotencyRetention / 2)
 	c.start(allNodes...)
@@ -301,6 +302,7 @@ func TestIdempotencyKeySurvivesClockJumpAndRestart(t *testing.T) {
 	}
 	c.Advance(idempotencyRetention)
 	c.expectReason(c.submitByKey(leader, c.buildPayment(command.Resolve, "a")), command.StatusNotFound, command.ReasonExpired)
+	c.Advance(2 * idempotencyRetention) // that answer has a record of its own
 	lastIndex := c.getStatus(leader).AppliedIndex
 	if c.Advance(2 * idempotencyRetention); c.getStatus(leader).AppliedIndex != lastIndex {
 		t.Fatalf("the log grew from %d to %d entries with nothing to expire", lastIndex, c.getStatus(leader).AppliedIndex)

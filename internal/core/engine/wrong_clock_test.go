@@ -31,6 +31,7 @@ func TestCorrectionOfFastClocksPreventsLateCaptureAfterPowerLoss(t *testing.T) {
 			c.expectRefusedCapture(leader, "late")
 			c.expectCapture(leader, "timely")
 			// The open hold and the retention keep the leader logging, so the replicas are compared once both have ended.
+			c.requireFirstSend()
 			c.Advance(2 * idempotencyRetention)
 			c.expectEqualReplicas()
 		})

@@ -41,6 +41,7 @@ func (s *Store) applyWriteOnce(write *entry, version uint64, result *command.Res
 			}
 			s.outcomes.RecordOutcome(&digest, outcome.First{Fingerprint: digest.Fingerprint, Reason: result.Reason, Version: result.Version, Balance: result.Balance}, value)
 		}
+	case s.outcomes.RefusePresumedCancellation(&digest, first, result):
 	case first.Reason != command.ReasonCanceled && s.outcomes.HasOtherArguments(request, &digest, &first):
 		outcome.RefuseReuse(request, result)
 	case isPending:
@@ -77,7 +78,8 @@ func (s *Store) applyKeyWrite(request *command.Command, keyHash, version uint64,
 	}
 }
 
-// resolveWrite answers with the first outcome of the write that request names. Without one it cancels the write, unless the record may have been forgotten.
+// resolveWrite answers with the first outcome of the write that request names. Without one it cancels the write,
+// which is only presumed not to have applied if the record may have been forgotten.
 func (s *Store) resolveWrite(request *command.Command, keyHash uint64, result *command.Result) {
 	digest := s.outcomes.DigestRequest(request, keyHash)
 	first, isPending, found, isForgettable := s.outcomes.FindEarlierWrite(digest, request.FirstSentMs)
@@ -90,6 +92,9 @@ func (s *Store) resolveWrite(request *command.Command, keyHash uint64, result *c
 	case found && first.Reason != command.ReasonExpired && (!isPresumed || !isForgettable):
 		first.FillResult(result)
 	case found || isForgettable:
+		if !found {
+			s.outcomes.PresumeCancellation(&digest)
+		}
 		*result = command.Result{Status: command.StatusNotFound, Reason: command.ReasonExpired}
 	default:
 		first = s.outcomes.BuildCancellation(&digest)
@@ -111,5 +116,5 @@ func (s *Store) WouldCancel(submitted *command.Command, check command.Check) boo
 		firstSentMs = s.payments.GetHoldFirstSentMs(request)
 	}
 	_, _, found, isForgettable := s.outcomes.FindEarlierWrite(digest, firstSentMs)
-	return !found && !isForgettable
+	return !found && (!isForgettable || submitted.Kind == command.Resolve && s.outcomes.NeedsPresumedCancellation(&digest))
 }

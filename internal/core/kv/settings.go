@@ -14,6 +14,9 @@ func (s *Store) applySetSettings(arguments command.SetSettingsArguments) bool {
 		s.history.SetRetention(0, arguments.UnixMs)
 	}
 	s.history.SetRetention(arguments.HistoryRetention.Milliseconds(), arguments.UnixMs)
+	if arguments.FiniteRevision > s.settings.Revision {
+		s.outcomes.RestartRetention()
+	}
 	s.settings = arguments.Settings
 	return true
 }

@@ -73,6 +73,9 @@ func (s *Store) applySetVersion(index uint64, arguments command.SetVersionArgume
 	if s.version < protocol.Version5 {
 		s.convertToVersion5(arguments)
 	}
+	if s.version < protocol.Version6 && arguments.Version >= protocol.Version6 {
+		s.outcomes.ConvertToVersion6()
+	}
 	s.raiseVersion(arguments.Version)
 	if hasUnmarkedHolds {
 		s.payments.NoteUnmarkedHolds(s.ConvertToVersion(index))
@@ -111,6 +114,9 @@ func (s *Store) loadVersion(fields *codec.Reader) {
 		return
 	}
 	s.raiseVersion(version)
+	if version >= protocol.Version6 {
+		s.outcomes.EnableVersion6Rules()
+	}
 }
 
 func (s *Store) applySetSecret(encoded []byte) {

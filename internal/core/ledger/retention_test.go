@@ -39,6 +39,8 @@ func TestRetentionStartsWhenPendingCaptureFinishes(t *testing.T) {
 	c.FinishDecisions(true)
 	c.ExpectPayment(capture, "applied")
 	c.ExpectPayment(kvtest.DeriveCommand(command.Void, hold, 0), "hold_captured")
+	c.ExpectPayment(hold, "invalid_argument")
+	hold.FirstSentMs = kvtest.StartMs + c.ClockMs // no horizon refuses this time, so only the closing's record does
 	c.ExpectPayment(hold, "expired")
 	c.ExpectValues("alice", "48", "bob", "80", "shop", "70", "fees", "2")
 }

@@ -71,6 +71,7 @@ func (s *State) addToTail(id Identity, first First, time archive.Time) {
 	if s.table != nil {
 		s.addEarlierRecords(s.table.TakeHash(id.Hash))
 	}
+	s.noteIdentityTime(time)
 	s.appendOutcome(id, first, time)
 }
 
@@ -99,6 +100,7 @@ func (s *State) ApplyFreeze(freeze command.FreezeArguments) bool {
 	time := max(archive.ConvertTime(freeze.UnixMs), s.getSealedTime())
 	s.frozen = &FrozenTail{Number: freeze.Tail, time: time, records: s.tail}
 	s.latestTime = max(s.latestTime, time, s.tail.maxTime)
+	s.noteFreeze(time)
 	s.tail = tail{}
 	s.isFreezeRequested = false
 	s.carryCapturedHolds()
@@ -149,7 +151,7 @@ func (s *State) ApplyDropFile(drop command.DropFileArguments) bool {
 	for file := range s.catalog.ListFiles(archive.AllHashes) {
 		if file.Name == drop.Name {
 			s.catalog.DropFile(drop.Name)
-			s.forgetPeriod(file.MaxTime, drop.UnixMs)
+			s.forgetFile(file.MaxTime, drop.UnixMs)
 			s.expireFiles()
 			return true
 		}
@@ -200,7 +202,7 @@ func (s *State) RestoreArchived(record archive.Record) bool {
 
 func (s *State) restoreToTail(id Identity, first First, time archive.Time) {
 	s.mayHaveUnkeyedRecords = s.mayHaveUnkeyedRecords || mayBeUnkeyed(id, first)
-	s.hasUndatedRecords = true // a backup does not say which of its records are
+	s.noteUndatedRecord(time) // a backup does not say which of its records are
 	newest, found := s.findRetained(id)
 	if !found || newest != first {
 		s.addToTail(id, first, time)

@@ -91,7 +91,7 @@ func TestHoldStaysWithCaptureThatSettlesInLaterTail(t *testing.T) {
 	c.ExpectOutcome(hold, "applied")
 	c.ExpectOutcome(capture, "transfer_pending")
 	for index := range 4 {
-		c.ExpectOutcome(kvtest.WithKey(fmt.Sprint(index), kvtest.BuildAdd("a", 0)), "applied")
+		c.ExpectOutcome(buildDated(fmt.Sprint(index), c.getTimeMs(), kvtest.BuildAdd("a", 0)), "applied")
 		c.passTime(kvtest.RetentionMs)
 	}
 	if c.Shards[0].GetOutcomes().GetTailBytes() != 0 {
@@ -176,11 +176,11 @@ func TestDroppedFileForgetsOnlyItsPeriod(t *testing.T) {
 	if c.dropFile(lost).Status != command.StatusOK || c.dropFile(lost).Status != command.StatusRejected {
 		t.Fatal("expected the first DropFile to apply, and its repeat to be rejected")
 	}
+	c.ExpectOutcome(kvtest.WithKey("1", kvtest.BuildAdd("a", -1)), "invalid_argument")
 	for index, expected := range []string{"applied", "expired", "applied"} {
 		c.ExpectOutcome(writes[index], expected)
 		c.ExpectOutcome(deriveDated(command.Resolve, writes[index]), expected)
 	}
-	c.ExpectOutcome(kvtest.WithKey("1", kvtest.BuildAdd("a", -1)), "invalid_argument")
 	c.ExpectOutcome(buildDated("delayed", writes[2].FirstSentMs, kvtest.BuildAdd("a", -1)), "applied")
 	c.ExpectOutcome(deriveDated(command.Resolve, buildDated("never sent", writes[2].FirstSentMs, kvtest.BuildAdd("a", -1))), "canceled")
 	c.ExpectValues("a", "996")
@@ -194,8 +194,8 @@ func TestDroppedFileCoversUndatedWritesDespiteWrongClocks(t *testing.T) {
 	c.wallErrorMs = 0
 	c.ClockMs += 1000
 	c.dropFile(c.listFiles()[0])
-	c.ExpectOutcome(deriveDated(command.Resolve, resend), "expired")
 	c.expectOnlyNewWriteApplies(resend)
+	c.ExpectOutcome(deriveDated(command.Resolve, resend), "expired")
 
 	c = newTimedCluster(t)
 	resend = c.applyUndatedDebit(60_000) // the caller's clock is ahead

@@ -55,6 +55,9 @@ func (s *View) YieldArchive(yield stateformat.YieldSection) bool {
 	if slices.Max(retention) != 0 && !yield(stateformat.RetentionSection, retention) {
 		return false
 	}
+	if !s.yieldForgetting(yield) {
+		return false
+	}
 	hasCatalog := s.catalog.GetLastTail() != 0 || s.catalog.GetHorizon() != 0
 	if hasCatalog && !yield(stateformat.CatalogSection, s.catalog.AppendTo(nil)) {
 		return false

@@ -104,9 +104,9 @@ const (
 // PresumedCancellation is the fingerprint of a cancellation that did not rule out a forgotten record.
 const PresumedCancellation = 1
 
-// IsPresumedCancellation reports whether o has the fingerprint PresumedCancellation.
+// IsPresumedCancellation reports whether o has the fingerprint PresumedCancellation, in either width.
 func (o First) IsPresumedCancellation() bool {
-	return o.Reason == command.ReasonCanceled && o.Fingerprint == PresumedCancellation
+	return o.Reason == command.ReasonCanceled && (o.Fingerprint == PresumedCancellation || o.Fingerprint == keyedPresumedCancellation)
 }
 
 // FindEarlierWrite is FindFirstOutcome for a write of any age. isForgettable reports that it may have had a
@@ -114,9 +114,11 @@ func (o First) IsPresumedCancellation() bool {
 func (s *State) FindEarlierWrite(digest Digest, firstSentMs int64) (first First, isPending, found, isForgettable bool) {
 	first, isPending, found = s.FindFirstOutcome(&digest)
 	isForgettable = s.mayHaveForgottenKey(firstSentMs)
+	if !found || s.hasVersion6Rules && first.IsPresumedCancellation() {
+		isForgettable = s.mayHaveForgotten(&digest, firstSentMs)
+	}
 	if !found && digest.RequestMs != Retained {
 		// A hold, and a transfer whose caller got no answer, outlive their request ID.
-		isForgettable = digest.isFenced || s.IsTimestampExpired(digest.RequestMs) || digest.RequestMs < s.lostHorizonMs
 		first, isPending, found = s.FindFirstOutcome(&Digest{Identity: digest.Identity, RequestMs: Retained})
 	}
 	return first, isPending, found, isForgettable
@@ -138,6 +140,8 @@ func (s *State) RetainOutcome(digest *Digest, first First) {
 		s.legacy.AddOutcome(digest.Identity, first)
 		return
 	}
-	s.hasUndatedRecords = s.hasUndatedRecords || digest.isUndated()
+	if digest.isUndated() {
+		s.noteUndatedRecord(0)
+	}
 	s.addToTail(digest.Identity, first, archive.ConvertTime(digest.getIdentityMs()))
 }

@@ -65,7 +65,11 @@ func TestIdempotencyKeyLastsForWholeRetention(t *testing.T) {
 	}
 	c := kvtest.NewCluster(t, 1, map[string]int64{"a": 0})
 	buildWrite := func(batch, index int) command.Command {
-		return kvtest.WithKey(fmt.Sprint(batch, "/", index), kvtest.BuildAdd("a", 1))
+		write := kvtest.WithKey(fmt.Sprint(batch, "/", index), kvtest.BuildAdd("a", 1))
+		if kvtest.GetTestVersion(t) >= protocol.Version6 {
+			write.FirstSentMs = kvtest.StartMs + int64(batch)*intervalMs
+		}
+		return write
 	}
 	for batch := range batchCount {
 		for index := range batchSize {

@@ -61,7 +61,7 @@ type retentionState struct {
 	earlierHoldHorizonMs int64
 	// restoredSentMs is the highest first_sent_at among the records of a backup that lack their own time.
 	restoredSentMs int64
-	// requiresFirstSend refuses undated writes, for good. It precedes any expiry that the cluster's callers cannot expect.
+	// requiresFirstSend refuses undated writes, for good, even before the shard has forgotten a key.
 	requiresFirstSend bool
 	// hasUndatedRecords is false only if every record that the archive has ever had has its identity's timestamp.
 	hasUndatedRecords bool
@@ -76,6 +76,8 @@ type retentionState struct {
 	tickedAtMs int64
 	// isFreezeRequested lasts from a tick that finds records in the tail until their Freeze.
 	isFreezeRequested bool
+
+	forgettingState
 }
 
 func getSenderLeadMs(retentionMs int64) int64 {
@@ -110,6 +112,9 @@ func (s *State) getTickDeadlineMs(retentionMs int64) int64 {
 	}
 	return s.tickedAtMs + max(retentionMs/ticksPerRetention, minTickIntervalMs)
 }
+
+// RestartRetention discards the seals, so that every record has a whole retention before it. It is for protocol version 6.
+func (s *State) RestartRetention() { s.seals = nil }
 
 // GetRetentionDeadlineMs returns the lowest clock at which AdvanceRetention has an effect, or math.MaxInt64.
 func (s *State) GetRetentionDeadlineMs(retentionMs int64) int64 {
@@ -189,18 +194,6 @@ func (s *State) expireOldestSeal(now seal, retentionMs int64) {
 	s.expireFiles()
 }
 
-// forgetPeriod raises the horizons above the writes of a lost file, whose latest record has maxTime.
-func (r *retentionState) forgetPeriod(maxTime archive.Time, nowMs int64) {
-	r.requiresFirstSend = true
-	horizonMs := convertHorizonMs(maxTime + 1)
-	r.sentHorizonMs = max(r.sentHorizonMs, horizonMs)
-	// Only one reading of the wall clock has dated such a record, and it may have been behind.
-	if r.hasUndatedRecords {
-		r.sentHorizonMs = max(r.sentHorizonMs, nowMs)
-		r.RaiseIdempotencyHorizon(horizonMs + maxSenderClockLead.Milliseconds())
-	}
-}
-
 // GetIdempotencyHorizonMs returns the wall time before which a key's write may have been applied without a trace, or 0.
 func (r *retentionState) GetIdempotencyHorizonMs() int64 { return r.idempotencyHorizonMs }
 
@@ -229,7 +222,7 @@ func (s *State) MayHaveForgottenClosing(requestMs int64) bool {
 // RefuseForgottenKey reports whether a write without a record may be the resend of a forgotten one, and then sets *result.
 func (s *State) RefuseForgottenKey(digest *Digest, result *command.Result) bool {
 	switch {
-	case digest.isUndated() && s.requiresFirstSend:
+	case digest.isUndated() && s.RefusesUndatedWrites():
 		result.SetError(command.StatusInvalid, "first_sent_at is required with idempotency_key, because the cluster may have forgotten keys: "+
 			"store the time of the write's first send, and pass it with every attempt")
 	case digest.FirstSentMs != 0 && s.IsBelowSentHorizon(digest.FirstSentMs):

@@ -136,6 +136,7 @@ func TestUndatedKeyThatWasSealedBySlowClocksIsNotCanceled(t *testing.T) {
 			t.Fatalf("Resolve gave %s at %d ms", outcomeName, c.ClockMs)
 		}
 	}
+	c.passTime(kvtest.LifetimeMs) // the answer "expired" has a record of its own
 	c.expectOnlyNewWriteApplies(resend)
 }
 
@@ -222,9 +223,9 @@ func TestChangesOfRetentionMakeNoForgottenWriteNew(t *testing.T) {
 	c.requiresFirstSend = false // as in the older map of another leader
 	c.passTime(kvtest.RetentionMs)
 	c.ExpectOutcome(undated, "invalid_argument")
+	c.expectOnlyNewWriteApplies(resend)
 	c.ExpectOutcome(deriveDated(command.Resolve, undated), "expired")
 	c.ExpectOutcome(deriveDated(command.Resolve, resend), "expired")
-	c.expectOnlyNewWriteApplies(resend)
 	c.ExpectValues("a", "998")
 }
 
@@ -296,6 +297,8 @@ func (c *timedCluster) settleChecked(write *checkedWrite, kind command.Kind) {
 	}
 	request := deriveDated(kind, write.request)
 	reason := c.Execute(request).Reason
+	// No copy applies after "expired". A closing's own error promises nothing.
+	write.isCanceled = write.isCanceled || kind == command.Resolve && reason == command.ReasonExpired
 	if reason != command.ReasonCanceled && reason != command.ReasonHoldNotFound {
 		return
 	}

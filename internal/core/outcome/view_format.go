@@ -97,6 +97,8 @@ func (s *State) LoadSection(tag stateformat.SectionTag, fields *codec.Reader) bo
 		s.version7HorizonMs = fields.Varint()
 	case stateformat.RetentionSection:
 		s.readRetention(fields)
+	case stateformat.LatestIdentitySection:
+		s.readForgetting(fields)
 	case stateformat.HorizonGapSection:
 		s.readHorizonGaps(fields)
 	default:

@@ -38,7 +38,14 @@ func (s *State) ResolveClosing(closing *command.Command, keyHash, version uint64
 		s.holds.replaceHold(open, &marked)
 	}
 	s.ApplyClosing(closing, keyHash, version, result)
-	if result.Status == command.StatusExpired {
-		*result = command.Result{Status: command.StatusNotFound, Reason: command.ReasonExpired}
+	if result.Status != command.StatusExpired {
+		return
+	}
+	*result = command.Result{Status: command.StatusNotFound, Reason: command.ReasonExpired}
+	// A resend of a lost hold would open it again, and a delayed copy of closing would then apply.
+	digest := s.digestClosing(closing, keyHash)
+	_, _, found, _ := s.outcomes.FindEarlierWrite(digest, closing.FirstSentMs)
+	if !found {
+		s.outcomes.PresumeCancellation(&digest)
 	}
 }

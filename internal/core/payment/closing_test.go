@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/testsupport/kvtest"
 )
@@ -105,7 +106,9 @@ func TestClosingCancelsNoHoldThatARestoreLost(t *testing.T) {
 			closing := kvtest.DeriveCommand(kind, hold, 0)
 			closing.FirstSentMs = firstSentMs
 			c.ExpectOutcome(closing, "expired")
-			c.ExpectOutcome(kvtest.DeriveCommand(command.Resolve, hold, 0), "expired")
+			if kvtest.GetTestVersion(t) < protocol.Version6 { // from then on, this answer gives the hold up
+				c.ExpectOutcome(kvtest.DeriveCommand(command.Resolve, hold, 0), "expired")
+			}
 			c.ExpectOutcome(hold, "applied")
 			// first_sent_at is no argument of the closing, so a repeat may differ in it.
 			for _, closing.FirstSentMs = range []int64{firstSentMs, kvtest.StartMs - 2} {

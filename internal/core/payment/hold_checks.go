@@ -55,7 +55,7 @@ func (s *State) FindCapturableDestination(capture *command.Command) []byte {
 // mayHaveLostClosing reports whether the request ID of digest, which has no hold and no closing, may have had both.
 func (s *State) mayHaveLostClosing(digest outcome.Digest) bool {
 	first, isPending, found, isForgettable := s.outcomes.FindEarlierWrite(digest, 0)
-	mayHaveOpened := !found && isForgettable || found && !isPending && first.Reason == command.ReasonNone
+	mayHaveOpened := (!found || first.IsPresumedCancellation()) && isForgettable || found && !isPending && first.Reason == command.ReasonNone
 	// A closing is kept for idempotency_retention, whatever its identity. A backup can have the outcome of a future request ID without its closing.
 	return mayHaveOpened && (s.outcomes.MayHaveForgottenClosing(digest.RequestMs) || s.restore.IsRestored())
 }

@@ -68,6 +68,7 @@ func (m *Map) EncodeFor(readerVersion protocol.Version) []byte {
 	if version >= protocol.Version6 {
 		dst = binary.AppendUvarint(dst, m.Revision)
 		dst = binary.AppendUvarint(dst, m.HistoryOffRevision)
+		dst = binary.AppendUvarint(dst, m.FiniteRevision)
 	}
 	return dst
 }
@@ -137,6 +138,7 @@ func Decode(data []byte) (*Map, error) {
 	if version >= protocol.Version6 {
 		m.Revision = reader.Uvarint()
 		m.HistoryOffRevision = reader.Uvarint()
+		m.FiniteRevision = reader.Uvarint()
 	}
 	if m.Version == 0 || m.CountDataShards() < 1 || len(m.nodeIndex) != len(m.Nodes) || m.FindNode(0) != nil {
 		reader.Fail()

@@ -83,8 +83,8 @@ type Settings struct {
 	// DefaultAsset is the asset of every key that is no account. It is empty until it is set, and never changes afterwards.
 	DefaultAsset string
 
-	// Revision and HistoryOffRevision are those of command.Settings. They are encoded from protocol version 6 on.
-	Revision, HistoryOffRevision uint64
+	// The revisions are those of command.Settings. They are encoded from protocol version 6 on.
+	Revision, HistoryOffRevision, FiniteRevision uint64
 }
 
 const pausedMoves = -1

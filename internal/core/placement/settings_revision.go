@@ -15,6 +15,7 @@ func (s Settings) GetShardSettings() command.Settings {
 	return command.Settings{
 		Revision:             s.Revision,
 		HistoryOffRevision:   s.HistoryOffRevision,
+		FiniteRevision:       s.FiniteRevision,
 		HistoryRetention:     s.HistoryRetention,
 		IdempotencyRetention: s.GetIdempotencyRetention(),
 		RequestRetention:     s.RequestRetention,
@@ -34,6 +35,9 @@ func (m *Map) reviseSettings(previous *Map) {
 	m.Revision++
 	if m.HistoryRetention == 0 && previous.HistoryRetention != 0 {
 		m.HistoryOffRevision = m.Revision
+	}
+	if previous.IdempotencyRetention == UnlimitedRetention && m.IdempotencyRetention != UnlimitedRetention {
+		m.FiniteRevision = m.Revision
 	}
 }
 

@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/outcome"
 	"bunting.example/wqkv/internal/core/payment"
 )
@@ -28,9 +29,15 @@ type ClusterTime struct {
 // getRetentionMs returns the retention that an Advance applies now, or 0 until the node has a map. An expiry records
 // for good up to which wall time keys are forgotten, so nothing expires while that time is in doubt.
 func (s *Shard) getRetentionMs() int64 {
-	retention := s.getRetention().Duration
-	if retention != 0 && !s.env.Host.ReadWallTime().IsSettled {
+	retention := s.getRetention()
+	if retention.Duration != 0 && (!s.env.Host.ReadWallTime().IsSettled || s.acceptsUndatedWrites(retention)) {
 		return outcome.UnlimitedRetentionMs
 	}
-	return retention.Milliseconds()
+	return retention.Duration.Milliseconds()
+}
+
+// acceptsUndatedWrites stops the expiry, after which the resend of a write without first_sent_at would look new.
+// Below protocol version 5 no write has that field, and the outcomes are in memory.
+func (s *Shard) acceptsUndatedWrites(retention Retention) bool {
+	return !retention.RequiresFirstSend && s.getVersion() >= protocol.Version5 && !s.machine.getOutcomes().RefusesUndatedWrites()
 }

@@ -44,6 +44,9 @@ const (
 	Version7HorizonSection SectionTag = 41
 )
 
+// LatestIdentitySection has the latest timestamp of a retained outcome's identity, from protocol version 6 on.
+const LatestIdentitySection SectionTag = 136
+
 // These sections have the history of imports, from protocol version 5 on.
 const (
 	MissingTombstonesSection SectionTag = 52

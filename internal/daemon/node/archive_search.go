@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/engine"
@@ -18,7 +19,7 @@ type ArchiveFileCopy struct {
 	// Descriptor is nil unless the catalog of the replica of Shard lists the file.
 	Descriptor *archive.Descriptor
 	Shard      quorum.ShardID
-	// Dropped describes the records that a drop of the listed file gives up.
+	// Dropped describes the records that a drop of the listed file gives up. For outcomes, MaxTime is the last second that the drop refuses.
 	Dropped archive.Summary
 	// IsIntact is independent of Descriptor, because a replica that has lost its state keeps its files.
 	IsIntact bool
@@ -70,7 +71,9 @@ func (n *Node) findDescriptor(ctx context.Context, shard quorum.ShardID, name ar
 	defer view.Release()
 	for file := range view.Outcomes.GetCatalog().ListFiles(archive.AllHashes) {
 		if file.Name == name {
-			return file, file.Summary, nil
+			dropped = file.Summary
+			dropped.MaxTime = archive.ConvertTime(view.Outcomes.ComputeDropHorizonMs(file.MaxTime, time.Now().UnixMilli())) - 1
+			return file, dropped, nil
 		}
 	}
 	files := view.History.GetCatalog().GetFiles()

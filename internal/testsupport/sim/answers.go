@@ -29,6 +29,9 @@ func (c *cluster) handleAnswer(responder *process, answered *attempt, result *co
 		return
 	}
 	subject := answered.operation
+	if c.retainedWrites[subject.command.RequestID].isCanceledAfterExpiry(&subject.command, result) {
+		result = &command.Result{Status: command.StatusExpired} // the models have no entry of such a write
+	}
 	kind, actual := subject.command.Kind, extractOutcome(subject.command.Kind, result)
 	c.hashEvent([]byte{byte(actual.status), byte(actual.version), byte(actual.balance)})
 	c.count(answerCountNames[result.Status])

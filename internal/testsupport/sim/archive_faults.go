@@ -58,7 +58,7 @@ func (c *cluster) configureArchive(s *scenario) {
 	s.settings.IdempotencyRetention = pick(c.random, placement.UnlimitedRetention, placement.UnlimitedRetention, shortRetention)
 	if s.protocolVersion != 0 {
 		s.settings.IdempotencyRetention = idempotencyRetention // until changeRetention
-	} else if s.settings.IdempotencyRetention == shortRetention {
+	} else if s.settings.IdempotencyRetention == shortRetention && s.undatedPercent < 70 { // the rest are like upgraded clusters
 		s.settings.RequiresFirstSend = true
 		s.undatedPercent /= 4
 	}

@@ -108,6 +108,10 @@ func (c *cluster) runArchivePhase() {
 		shard.checkOutcomesRetained(shard.store.OpenView(), uint64(len(shard.committed))+1)
 	}
 	if c.clusterMap.GetIdempotencyRetention() < idempotencyRetention && c.drawPercent(50) {
+		c.clusterMap = c.clusterMap.RequireFirstSend()
+		for _, n := range c.nodes {
+			n.adoptMap(c.clusterMap)
+		}
 		c.runUntil(progressTimeout, c.findUnexpiredFile)
 		c.count("archive: all files expired")
 		c.requireRepeatsAnswered()

@@ -15,6 +15,8 @@ const (
 	shortRetention = time.Second
 	// lateResendDelay outlasts it even while the clocks disagree.
 	lateResendDelay = 5 * shortRetention / 2
+	// callerClockLead is within what the API allows for the clock that has timed an undated write.
+	callerClockLead = 5 * time.Minute
 )
 
 type identityWorkload struct {
@@ -29,8 +31,8 @@ func (c *cluster) drawIdentity(write *command.Command, target *key) {
 		return
 	}
 	isDated := target.shard.store.GetVersion() >= protocol.Version5 && !c.drawPercent(c.undatedPercent)
-	// Such a write applies again once it is forgotten, as documented.
-	if !isDated && c.minRetention < idempotencyRetention && !c.clusterMap.RequiresFirstSend {
+	// Version 4 applies a forgotten write again.
+	if target.shard.store.GetVersion() < protocol.Version5 && c.minRetention < idempotencyRetention {
 		return
 	}
 	c.setIdempotencyKey(write, isDated)
@@ -99,6 +101,10 @@ func (c *cluster) drawResentBody(write *retainedWrite) []byte {
 	requireNoError("decode a write", resent.Decode(write.first.body))
 	if resent.FirstSentMs == 0 {
 		resent.FirstSentMs = startUnixMs + write.createdAt.Milliseconds()
+		// A finite retention allows for a lower lead, so only a dropped write gets this one.
+		if write.isDropped && write.isRecordUndated && write.first.key.shard.store.GetVersion() >= protocol.Version6 {
+			resent.FirstSentMs += callerClockLead.Milliseconds()
+		}
 	} else {
 		resent.FirstSentMs = 0
 	}

@@ -129,8 +129,12 @@ func (c *cluster) repeatUntilDefinite(target *key, request command.Command, rece
 		for _, n := range c.nodes {
 			if (receivers &^ awaited).has(n) && (request.Kind.IsRead() || n.process.replicas[target.shard.id].IsLeader) {
 				awaited |= n.bit
-				c.sendAttempt(c.newOperation(target, request), n, func(result *command.Result) {
-					awaited, *isDone = awaited&^n.bit, *isDone || result.Status.IsDefinite()
+				sent := c.newOperation(target, request)
+				c.sendAttempt(sent, n, func(result *command.Result) {
+					// No shard can tell this write from the resend of an undated one whose file it has dropped. The refusal needs a commit too.
+					isAmbiguous := sent.command.HasIdempotencyKey() && sent.command.FirstSentMs < target.shard.undatedHorizonMs
+					awaited &^= n.bit
+					*isDone = *isDone || result.Status.IsDefinite() || isAmbiguous && result.Status == command.StatusExpired
 				})
 			}
 		}

@@ -4,15 +4,17 @@ package sim
 // retention is unlimited, so it has every outcome in memory. The oracle checks:
 //   - Each write gets the same result from both stores, unless the real one refuses it without effect.
 //   - A write is refused as expired only after a finite retention has passed, or its file was dropped.
-//   - A write that was refused as expired is never executed later.
+//   - A write that was refused as expired is never executed later. From version 6, nor is one whose Resolve said so.
 //   - A state and the files of its catalog have every outcome that may not be forgotten.
 
 import (
 	"bytes"
+	"cmp"
 	"reflect"
 	"slices"
 	"time"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
@@ -34,6 +36,11 @@ type retainedWrite struct {
 	isDropped bool
 	// hasExpiredResult means that some entry with its identity has had that result, and isRefused that one of the write itself has.
 	hasExpiredResult, isRefused bool
+	// givenUpAt is when the first Resolve with the answer "expired" was appended, from protocol version 6 on, or 0.
+	// The second store has no record of that.
+	givenUpAt time.Duration
+	// isRecordUndated means that the entry at recordIndex had no first_sent_at.
+	isRecordUndated bool
 }
 
 // outcomeHistory is the part of a shardOracle that follows retained outcomes.
@@ -42,12 +49,19 @@ type outcomeHistory struct {
 	// retained is in the order of creation.
 	retained       []*retainedWrite
 	hasDroppedFile bool
+	// undatedHorizonMs is after any time that a caller may name for an undated write of a dropped file, or 0.
+	undatedHorizonMs int64
 	// upgradeIndex is that of the last SetVersion.
 	upgradeIndex uint64
 }
 
 func isExpiredResult(result *command.Result) bool {
 	return result.Status == command.StatusExpired || result.Reason == command.ReasonExpired
+}
+
+// isCanceledAfterExpiry reports that a resend has added a first_sent_at which shows that the write was never forgotten.
+func (w *retainedWrite) isCanceledAfterExpiry(request *command.Command, result *command.Result) bool {
+	return w != nil && w.givenUpAt != 0 && w.recordedAt == 0 && request.Kind.HasOwnIdentity() && result.Reason == command.ReasonCanceled
 }
 
 // mayForget reports whether the shard may be unable to tell, at the time at, whether write has been executed.
@@ -75,6 +89,9 @@ func (o *shardOracle) followRefusal(request *command.Command, result *command.Re
 		return request.Kind == command.Resolve && isPayment && isExpiredResult(result) && o.mayForgetAny()
 	case result.Status == command.StatusInvalid && request.HasIdempotencyKey() && request.FirstSentMs == 0 && o.mayForget(write, entry.appendedAt):
 		c.count("undated write refused in the log")
+	case write.isCanceledAfterExpiry(request, result):
+		c.count("write canceled after Resolve said expired")
+		return true
 	case isExpiredResult(result) && o.mayForget(write, entry.appendedAt):
 		o.followExpiredResult(write, request, entry)
 		return true
@@ -93,6 +110,9 @@ func (o *shardOracle) followExpiredResult(write *retainedWrite, request *command
 	write.hasExpiredResult = true
 	if request.Kind == command.Resolve {
 		write.first.resolvedOutcomes = append(write.first.resolvedOutcomes, "expired")
+		if write.givenUpAt == 0 && o.store.GetVersion() >= protocol.Version6 {
+			write.givenUpAt = entry.appendedAt
+		}
 	}
 	switch {
 	case write.isDropped:
@@ -105,7 +125,7 @@ func (o *shardOracle) followExpiredResult(write *retainedWrite, request *command
 	}
 	write.isRefused = true
 	age := entry.appendedAt - write.createdAt
-	if !o.hasDroppedFile && !c.hasClockJumped && age < c.minRetention {
+	if !o.hasDroppedFile && !c.hasClockJumped && write.givenUpAt == 0 && age < c.minRetention {
 		failf("shard %d: request %v was refused as expired %v after its first send", o.id, request.RequestID, age)
 	}
 }
@@ -156,10 +176,11 @@ func (o *shardOracle) countCheck(request *command.Command, check command.Check) 
 // noteRecord asks the second store whether an entry has given write a record, or has closed its hold.
 func (o *shardOracle) noteRecord(write *retainedWrite, request *command.Command, entry *logEntry) {
 	if write.recordedAt == 0 && hasRetainedRecord(o.unarchived, write) {
-		if write.isRefused {
-			failf("shard %d: the %v of request %v took effect after the write was refused as expired", o.id, request.Kind, request.RequestID)
+		if write.isRefused || write.givenUpAt != 0 && request.Kind.HasOwnIdentity() {
+			failf("shard %d: the %v of request %v took effect after the write was refused or resolved as expired", o.id, request.Kind, request.RequestID)
 		}
-		write.recordedAt = entry.appendedAt
+		write.recordedAt = cmp.Or(write.givenUpAt, entry.appendedAt)
+		write.isRecordUndated = request.FirstSentMs == 0
 		write.recordIndex = entry.position.Index
 	}
 	if write.closingIndex == 0 && request.Kind.IsClosing() && hasClosing(o.unarchived, write) {
@@ -184,6 +205,11 @@ func (w *retainedWrite) listHashes(store *kv.Store) []uint64 {
 
 func (o *shardOracle) noteDroppedRecords(dropped *archiveFile) {
 	o.hasDroppedFile = true
+	view := o.store.OpenView()
+	defer view.Release()
+	if !view.Outcomes.HasOnlyDatedRecords() {
+		o.undatedHorizonMs = max(o.undatedHorizonMs, outcomestate.ComputeUndatedHorizonMs(dropped.descriptor.MaxTime+1))
+	}
 	isLost := map[uint64]bool{}
 	dropped.visitRecords(archive.AllHashes, func(record archive.Record) { isLost[record.Hash] = true })
 	for _, write := range o.retained {

@@ -229,9 +229,10 @@ Accounts, default_asset, idempotency keys, history and holds carry over, and the
 			command.PrintErrln("note: this backup does not record its cluster's --idempotency-retention; the new cluster's must be at least as long")
 		}
 		warnOfArchive(command, verified.Manifest)
-		note := verified.DescribeRefusedRequestIDs(time.Now())
-		if note != "" {
-			command.PrintErrln("note:", note)
+		for _, note := range []string{verified.DescribeRefusedRequestIDs(time.Now()), verified.DescribeRefusedKeys(time.Now())} {
+			if note != "" {
+				command.PrintErrln("note:", note)
+			}
 		}
 		if verified.RequiresFirstSend() {
 			command.PrintErrln("note: this backup may lack old idempotency keys, so the restored cluster requires first_sent_at with each")

@@ -49,7 +49,10 @@ Without --confirm it only describes the drop, and exits with code 6.`,
 			fmt.Fprintf(output, "%s its %d outcomes of shard %d count as forgotten:\n", state, response.RecordCount, response.Shard)
 			fmt.Fprintf(output, "- That shard refuses, as expired, a write that was first sent before %s and has no other record.\n",
 				response.SentBefore.AsTime().Format(time.RFC3339))
-			fmt.Fprintln(output, "  If the shard ever had a write without first_sent_at, that period lasts until the drop.")
+			remaining := time.Until(response.SentBefore.AsTime())
+			if remaining > 2*time.Second {
+				fmt.Fprintf(output, "  That is in %v. Until then it also refuses every new write that has an idempotency key.\n", remaining.Round(time.Second))
+			}
 			fmt.Fprintln(output, "- Every shard refuses a new write that has an idempotency key and no first_sent_at, permanently.")
 		})
 		if err == nil && !response.Dropped {

@@ -3,6 +3,7 @@ package cli
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -54,7 +55,10 @@ func TestRestoreCancelsNoIdempotencyKey(t *testing.T) {
 		runCommand(t, exitFailedPrecondition, append(closing, lostSentAt)...)
 	}
 	for _, arguments := range lostWrites {
-		requireSubstring(t, runCommand(t, exitFailedPrecondition, append([]string{"resolve", arguments[0], lostSentAt}, arguments[1:]...)...).stdout, "expired")
+		// The shard cannot tell this write from the lost one. A Resolve gives it up, and a resend applies the other.
+		resolved := append(slices.Clone(arguments), "--idempotency-key=resolved "+strings.Join(arguments, " "))
+		requireSubstring(t, runCommand(t, exitFailedPrecondition, append([]string{"resolve", resolved[0], lostSentAt}, resolved[1:]...)...).stdout, "expired")
+		runCommand(t, exitFailedPrecondition, resolved...)
 		runCommand(t, exitSuccess, arguments...)
 	}
 	requireSubstring(t, runCommand(t, exitSuccess, "get", "account/1").stdout, "77")

@@ -41,6 +41,8 @@ type ledger struct {
 	prefix  string
 	// isAlwaysDated gives every new write a first_sent_at, and not only half of them.
 	isAlwaysDated bool
+	// clockLead is added to each new first_sent_at.
+	clockLead time.Duration
 	// isLimitedToFirstRelease omits what that release lacks: idempotency keys, payments, and the field balance.
 	isLimitedToFirstRelease bool
 	// allowsForgetting accepts the refusal of a resend in place of its first outcome. forgottenCount counts those.
@@ -75,7 +77,7 @@ func (l *ledger) buildCreation(key string, balance int64) record.Request {
 // copyTo returns the ledger that a restore of a backup of this moment must give to restored.
 func (l *ledger) copyTo(restored *testCluster) *ledger {
 	return &ledger{
-		cluster: restored, prefix: l.prefix, isAlwaysDated: l.isAlwaysDated, allowsForgetting: l.allowsForgetting,
+		cluster: restored, prefix: l.prefix, isAlwaysDated: l.isAlwaysDated, allowsForgetting: l.allowsForgetting, clockLead: l.clockLead,
 		writes: slices.Clone(l.writes), openHolds: slices.Clone(l.openHolds), balances: maps.Clone(l.balances),
 	}
 }
@@ -89,7 +91,7 @@ func (l *ledger) addIdentity(request record.Request) record.Request {
 	}
 	request.IdempotencyKey = fmt.Sprintf("order-%d", lastIdentity.Add(1))
 	if !l.cluster.usesOldAPI && (l.isAlwaysDated || rand.N(2) == 0) {
-		request.FirstSentUnixMs = time.Now().UnixMilli()
+		request.FirstSentUnixMs = time.Now().Add(l.clockLead).UnixMilli()
 	}
 	return request
 }

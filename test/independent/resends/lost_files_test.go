@@ -33,7 +33,7 @@ func TestFilesWithoutCopy(t *testing.T) {
 		l.verifyRestore(c.getPath("repaired"), 2)
 		c.runCommand("backup", "--salvage", c.getPath("salvaged"))
 		l.allowsForgetting = true
-		l.isAlwaysDated = true
+		l.skipLostPeriod()
 		l.verifyRestore(c.getPath("salvaged"), 4)
 
 		wiped := c.ShuffleMembers()[0]
@@ -113,9 +113,7 @@ func TestDropsDuringMerges(t *testing.T) {
 			}
 			requireNoError(t, c.Heal(t.Context(), recoveryTimeout))
 			c.waitUntil(c.dropUnavailableFiles)
-			l.isAlwaysDated = true
-			// The period of a dropped file is rounded up to whole seconds, and new writes must be later.
-			time.Sleep(2 * time.Second)
+			l.skipLostPeriod()
 		}
 		l.writePayments(500)
 		l.verify()
@@ -159,4 +157,12 @@ func TestDropDuringReplacementOfDeadNode(t *testing.T) {
 		l.allowsForgetting = true
 		l.verify()
 	})
+}
+
+// skipLostPeriod dates the new writes after every time that a caller may name for an undated write of a lost file.
+// That period ends 10 minutes after the file, rounded up to whole seconds.
+func (l *ledger) skipLostPeriod() {
+	l.isAlwaysDated = true
+	l.clockLead = 10*time.Minute - time.Second
+	time.Sleep(2*time.Second + time.Millisecond)
 }

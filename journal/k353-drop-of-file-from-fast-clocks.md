@@ -1,0 +1,15 @@
+# K353: the drop of a file from fast clocks refuses new keyed writes
+
+**Found by** an independent model-run test of the journal's caveats.
+
+**How it shows.** All nodes' clocks are a day ahead while a file is written. After the drop of that file, the shard refuses every new keyed write for a day.
+
+**Cause.** The horizon rose to the file's time, which includes the wall time of its `Freeze`. Only the identities' own timestamps matter.
+
+**Fix.** From version 6 a shard keeps the latest timestamp of any identity that it has retained, in one number, and the horizon rises at most to that. A time for each file would be more exact, but would change the descriptor and every merge.
+`drop-file` prints the horizon that the shard would get, and says if that is in the future.
+
+**Remainder.** The file's time still counts if the fast clocks have dated an undated or restored record, for a file from before version 6, and in the restore of a salvage.
+The `Freeze` is an undated write's only date, and its caller's clock may have been as fast. The result is a refusal, never a second effect.
+
+**Tests.** `TestDropOfFileOfFastClocksRefusesOnlyItsWrites`, `TestDropCoversRecordsFromBeforeVersion6`.
