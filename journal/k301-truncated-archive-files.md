@@ -15,5 +15,12 @@ It now opens the next 4,096 files, which also finds a truncation or a change of 
 The search for files to delete walked all unlisted ones in each step of the event loop, and now examines 256 of a rotating queue.
 
 **Cost.** One `open` and one `stat` for each file at a start, during which the node builds and fetches no file.
+These are single runs of five nodes on three CPUs of an overloaded machine, with a warm cache and 300,000 empty files of an unknown shard on one node:
+
+| | Before | After |
+|---|---|---|
+| Restart until `/startupz`, without those files | 0.2 and 0.3 s | 0.6 s |
+| The same with them | 4.2 s | 5.7 s; 9.7 s with one job at a time |
+| CPU use of the idle node with them | 31% of a core | 6%, against 4% without them |
 
 **Tests.** `TestTruncatedFileIsNoCopy`, the simulator's `TestTruncatingEachArchiveInTurnLosesNoFile`, and `TestChangedFilesAreFoundInBoundedSteps`.
