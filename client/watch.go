@@ -27,7 +27,8 @@ type WatchRequest struct {
 type WatchResponse struct {
 	// Changes are oldest first for each key.
 	Changes []Change
-	// Cursor, unless it is empty, continues after Changes. One comes about every second, and one first if the request has none.
+	// Cursor, unless it is empty, continues after Changes. One comes about every second, one first if the request has none,
+	// and more in a backlog.
 	Cursor string
 	// InSnapshot means that the snapshot is incomplete.
 	InSnapshot bool

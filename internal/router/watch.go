@@ -3,11 +3,12 @@ package router
 // A Watch pulls pages from the shards, so a consumer that stops reading costs only the pages in flight.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
-	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/feedcursor"
 	"bunting.example/wqkv/internal/core/placement"
@@ -69,6 +70,8 @@ type watchResult struct {
 	shard     *watchedShard
 	responder quorum.NodeID
 	sentAt    time.Time
+	// reservation is that of a read. Result is accessible only after watchWindow.claim.
+	reservation pageReservation
 }
 
 // watchCall is one call of Router.Watch. Other goroutines use only results.
@@ -88,12 +91,22 @@ type watchCall struct {
 	// No change is read while unstartedCount shards lack a point, so that the first cursor precedes every change.
 	unstartedCount int
 	snapshotCount  int
-	batch          WatchBatch
-	batchBytes     int
+	// hasPoints means that the nodes know ReadFeedArguments.WithPoints.
+	hasPoints bool
+	batch     WatchBatch
+	// batchBytes is the encoded size of the changes in batch, and uncoveredBytes that of the delivered ones after the last cursor.
+	batchBytes, uncoveredBytes int
+	// deliveredCount counts the changes of all batches, and uncoveredCount those of them that follow the last cursor.
+	deliveredCount, uncoveredCount int
+	// gatherUntil delays a batch that is not full; see deliverBatch.
+	gatherUntil time.Time
 	// cursorSentAt is zero while a cursor is due at once.
 	cursorSentAt time.Time
 	// hasUnsentProgress means that cursor differs from the last one that the consumer has.
 	hasUnsentProgress bool
+	// Either error ends the call. Only failure allows a last batch.
+	failure    *Error
+	deliverErr error
 }
 
 // Watch calls deliver with the committed changes of the selected keys, in order per key and with no gap.
@@ -106,7 +119,7 @@ func (r *Router) Watch(ctx context.Context, request WatchRequest, deliver func(*
 	if err != nil {
 		return err
 	}
-	w := &watchCall{router: r, caller: GetCaller(ctx), deliver: deliver}
+	w := &watchCall{router: r, caller: GetCaller(ctx), deliver: deliver, hasPoints: clusterMap.Supports(protocol.Version6)}
 	if err := w.openCursor(clusterMap, request); err != nil {
 		return err
 	}
@@ -172,51 +185,36 @@ func (w *watchCall) run(ctx context.Context) error {
 	ticker := time.NewTicker(w.getPollInterval())
 	defer ticker.Stop()
 	w.pollShards()
-	for {
+	for w.canContinue(ctx) {
 		w.startReads()
-		var failure *Error
 		select {
 		case <-ctx.Done():
-			failure = &Error{Status: command.StatusUnavailable, Refusal: command.RefusalTimeout, Message: ctx.Err().Error(), Cause: ctx.Err()}
 		case <-ticker.C:
 			w.pollShards()
 		case result := <-w.results:
-			failure = w.handleResult(result)
-		}
-		if failure != nil && w.hasUnsentProgress {
-			w.cursorSentAt = time.Time{}
+			w.handleResult(ctx, result)
 		}
 		// Results that have arrived together leave together.
-		if failure != nil || len(w.results) == 0 || w.batchBytes >= command.LargeFeedPageBytes || w.isCursorDue() {
-			if err := w.deliverBatch(); err != nil {
-				return err
-			}
+		for count := len(w.results); count > 0 && w.canContinue(ctx); count-- {
+			w.startReads()
+			w.handleResult(ctx, <-w.results)
 		}
-		if failure != nil {
-			return failure
+		if w.canContinue(ctx) && !time.Now().Before(w.gatherUntil) {
+			w.deliverBatch(w.isCursorDue())
 		}
 	}
+	if w.deliverErr == nil {
+		w.deliverBatch(w.unstartedCount == 0 && w.hasUnsentProgress)
+	}
+	return cmp.Or(w.deliverErr, error(w.failure))
 }
 
-func (w *watchCall) isCursorDue() bool {
-	return w.unstartedCount == 0 && time.Since(w.cursorSentAt) >= watchCursorInterval
-}
-
-func (w *watchCall) deliverBatch() error {
-	if w.isCursorDue() {
-		w.batch.Cursor = w.cursor.String()
-		w.cursorSentAt = time.Now()
-		w.hasUnsentProgress = false
+// canContinue sets failure if ctx has ended.
+func (w *watchCall) canContinue(ctx context.Context) bool {
+	if err := ctx.Err(); err != nil && w.failure == nil {
+		w.failure = &Error{Status: command.StatusUnavailable, Refusal: command.RefusalTimeout, Message: err.Error(), Cause: err}
 	}
-	if len(w.batch.Changes) == 0 && w.batch.Cursor == "" {
-		return nil
-	}
-	w.batch.InSnapshot = w.snapshotCount > 0
-	err := w.deliver(&w.batch)
-	clear(w.batch.Changes) // they would retain their pages
-	w.batch = WatchBatch{Changes: w.batch.Changes[:0]}
-	w.batchBytes = 0
-	return err
+	return w.failure == nil && w.deliverErr == nil
 }
 
 func (w *watchCall) scheduleRead(shard *watchedShard) {
@@ -235,15 +233,17 @@ func (w *watchCall) startReads() {
 	for _, queue := range [...]*[]*watchedShard{&w.continued, &w.queue} {
 		for ; len(*queue) > 0; *queue = (*queue)[1:] {
 			shard := (*queue)[0]
-			arguments := command.ReadFeedArguments{
-				FeedProgress: *shard.progress, FirstHash: w.cursor.Filter.FirstHash, LastHash: w.cursor.Filter.LastHash, PageBytes: shard.pageBytes,
-			}
-			if !w.window.tryReserve(shard.pageBytes) {
+			reservation, ok := w.window.tryReserve(shard.pageBytes)
+			if !ok {
 				return
+			}
+			arguments := command.ReadFeedArguments{
+				FeedProgress: *shard.progress, FirstHash: w.cursor.Filter.FirstHash, LastHash: w.cursor.Filter.LastHash,
+				PageBytes: shard.pageBytes, WithPoints: w.hasPoints,
 			}
 			shard.isOutdated = false
 			request := arguments.BuildCommand([]byte(w.cursor.Filter.Prefix))
-			w.submitRequest(shard.id, &request, time.Time{}, &watchResult{shard: shard})
+			w.submitRequest(shard.id, &request, time.Time{}, &watchResult{shard: shard, reservation: reservation})
 		}
 	}
 }
@@ -253,50 +253,39 @@ func (w *watchCall) submitRequest(id quorum.ShardID, request *command.Command, d
 	options := core.Options{Caller: w.caller, CanRelay: true, Responder: &result.responder}
 	w.router.submit(id, request, deadline, options, func(final *command.Result) {
 		result.Result = cloneResult(final)
+		w.window.noteArrival(&result.reservation, func() { result.Value = nil })
 		w.results <- result
 	})
 }
 
-// handleResult returns the error that ends the Watch, or nil.
-func (w *watchCall) handleResult(result *watchResult) *Error {
+func (w *watchCall) handleResult(ctx context.Context, result *watchResult) {
 	shard := result.shard
 	if shard == nil {
 		w.handleProbeResult(result)
-		return nil
+		return
 	}
-	w.window.release(shard.pageBytes)
 	shard.isScheduled = false
+	if !w.window.claim(&result.reservation) {
+		w.scheduleRead(shard)
+		return
+	}
 	if result.Status != command.StatusOK {
-		return w.handleFailedRead(result)
+		w.failure = w.handleFailedRead(result)
+		return
 	}
 	page, err := command.DecodeFeedPage(result.Value)
 	if err == nil {
-		err = w.appendChanges(page.Changes)
+		if page.Next != *shard.progress || !page.HasMore {
+			shard.failingSince = time.Time{}
+		}
+		shard.noteRead(result.responder, page.AppliedIndex)
+		err = w.appendPage(ctx, shard, &page)
 	}
 	if err != nil {
-		return &Error{Status: command.StatusUnavailable, Message: fmt.Sprintf("feed page of shard %d: %v", shard.id, err)}
+		w.failure = &Error{Status: command.StatusUnavailable, Message: fmt.Sprintf("feed page of shard %d: %v", shard.id, err)}
+		return
 	}
-	if page.Next != *shard.progress || !page.HasMore {
-		shard.failingSince = time.Time{}
-	}
-	w.setProgress(shard, page.Next)
-	shard.noteRead(result.responder, page.AppliedIndex)
 	w.scheduleNextPage(shard, &page)
-	return nil
-}
-
-// appendChanges adds all of encoded to the batch, or none.
-func (w *watchCall) appendChanges(encoded []byte) error {
-	changes := w.batch.Changes
-	reader := codec.NewReader(encoded)
-	for reader.Len() > 0 && reader.Err() == nil {
-		changes = append(changes, command.ReadChange(&reader))
-	}
-	if reader.Err() == nil {
-		w.batch.Changes = changes
-		w.batchBytes += len(encoded)
-	}
-	return reader.Err()
 }
 
 func (w *watchCall) setProgress(shard *watchedShard, next command.FeedProgress) {
@@ -322,7 +311,7 @@ func (w *watchCall) scheduleNextPage(shard *watchedShard, page *command.FeedPage
 	case page.HasMore:
 		shard.pageBytes = min(pageGrowthFactor*shard.pageBytes, command.LargeFeedPageBytes)
 	default:
-		shard.pageBytes = min(command.MinFeedPageBytes+2*len(page.Changes), command.LargeFeedPageBytes)
+		shard.pageBytes = min(command.MinFeedPageBytes+2*(len(page.Changes)+len(page.Points)), command.LargeFeedPageBytes)
 	}
 	if isTurnContinued {
 		shard.pageCount++

@@ -61,8 +61,10 @@ type ReadFeedArguments struct {
 	FeedProgress
 	// Only the keys with a hash from FirstHash through LastHash are selected.
 	FirstHash, LastHash uint64
-	// PageBytes bounds the page's changes, apart from those of the snapshot.
+	// PageBytes bounds the page's changes and points, apart from the changes of the snapshot.
 	PageBytes int
+	// WithPoints asks for FeedPage.Points. It needs protocol version 6.
+	WithPoints bool
 }
 
 // IsLarge reports whether the page may read a file or a part of the snapshot. A smaller one ends before those.
@@ -74,7 +76,11 @@ func (a ReadFeedArguments) ScansKeys() bool { return a.InSnapshot && a.IsLarge()
 // BuildCommand returns the command that carries a.
 func (a ReadFeedArguments) BuildCommand(prefix []byte) Command {
 	value := codec.AppendUint64(codec.AppendUint64(a.AppendTo(nil), a.FirstHash), a.LastHash)
-	return Command{Kind: ReadFeed, Key: prefix, Value: binary.AppendUvarint(value, uint64(a.PageBytes))}
+	value = binary.AppendUvarint(value, uint64(a.PageBytes))
+	if a.WithPoints {
+		value = codec.AppendBool(value, true)
+	}
+	return Command{Kind: ReadFeed, Key: prefix, Value: value}
 }
 
 // GetReadFeed returns the arguments of a ReadFeed, and zeros for another kind.
@@ -88,7 +94,8 @@ func decodeReadFeed(value []byte) (ReadFeedArguments, error) {
 		LastHash:     reader.Uint64(),
 		PageBytes:    reader.Count(LargeFeedPageBytes),
 	}
-	if arguments.PageBytes < MinFeedPageBytes {
+	arguments.WithPoints = reader.Len() > 0
+	if arguments.WithPoints && !reader.Bool() || arguments.PageBytes < MinFeedPageBytes {
 		reader.Fail()
 	}
 	return arguments, reader.Finish()
@@ -98,23 +105,50 @@ func decodeReadFeed(value []byte) (ReadFeedArguments, error) {
 type FeedPage struct {
 	// Changes is the concatenation of the encoded changes, oldest first.
 	Changes []byte
-	Next    FeedProgress
+	// Points is empty, or has an encoded FeedProgress after each change that is not of the snapshot, so that a cursor
+	// can point into the page. They have only Position and Sum.
+	Points []byte
+	Next   FeedProgress
 	// HasMore means that the replica has further records, or that the snapshot is incomplete.
 	HasMore bool
 	// AppliedIndex is the replica's. Without HasMore, there is nothing to read while that of the leader equals it.
 	AppliedIndex uint64
 }
 
+// The bits of the byte after FeedPage.Next.
+const (
+	feedPageHasMore = 1 << iota
+	feedPageHasPoints
+)
+
 // Encode returns a new slice.
 func (p *FeedPage) Encode() []byte {
-	header := binary.AppendUvarint(codec.AppendBool(p.Next.AppendTo(nil), p.HasMore), p.AppliedIndex)
-	return append(header, p.Changes...)
+	const maxHeaderBytes = 64
+	var flags byte
+	if p.HasMore {
+		flags |= feedPageHasMore
+	}
+	if len(p.Points) > 0 {
+		flags |= feedPageHasPoints
+	}
+	encoded := p.Next.AppendTo(make([]byte, 0, maxHeaderBytes+len(p.Points)+len(p.Changes)))
+	encoded = binary.AppendUvarint(append(encoded, flags), p.AppliedIndex)
+	if len(p.Points) > 0 {
+		encoded = codec.AppendBytes(encoded, p.Points)
+	}
+	return append(encoded, p.Changes...)
 }
 
 // DecodeFeedPage parses what FeedPage.Encode returned. The result aliases value.
 func DecodeFeedPage(value []byte) (FeedPage, error) {
 	reader := codec.NewReader(value)
-	page := FeedPage{Next: ReadFeedProgress(&reader), HasMore: reader.Bool(), AppliedIndex: reader.Uvarint()}
+	page := FeedPage{Next: ReadFeedProgress(&reader)}
+	flags := reader.Count(feedPageHasMore | feedPageHasPoints)
+	page.HasMore = flags&feedPageHasMore != 0
+	page.AppliedIndex = reader.Uvarint()
+	if flags&feedPageHasPoints != 0 {
+		page.Points = reader.Bytes()
+	}
 	page.Changes = reader.Take(reader.Len())
 	return page, reader.Finish()
 }

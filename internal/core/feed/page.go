@@ -134,6 +134,7 @@ func (r *Read) visitRecord(stored historyfile.Record) bool {
 	if r.visitedBytes >= max(maxVisitedFactor*r.Request.PageBytes, minVisitedBytes) {
 		return false
 	}
+	point := command.FeedProgress{Position: stored.Position, Sum: r.page.Next.Sum + stored.GetChecksum()}
 	if r.selectsKey(stored.Key) {
 		var record history.Record
 		r.decodeErr = record.Decode(stored)
@@ -142,14 +143,19 @@ func (r *Read) visitRecord(stored historyfile.Record) bool {
 		}
 		change := record.BuildChange()
 		extended := change.AppendTo(r.page.Changes)
-		if len(extended) > r.Request.PageBytes {
+		points := r.page.Points
+		if r.Request.WithPoints {
+			points = point.AppendTo(points)
+		}
+		if len(extended)+len(points) > r.Request.PageBytes {
 			return false
 		}
 		r.page.Changes = extended
+		r.page.Points = points
 	}
 	r.visitedBytes += stored.CountBytes()
-	r.page.Next.Position = stored.Position
-	r.page.Next.Sum += stored.GetChecksum()
+	r.page.Next.Position = point.Position
+	r.page.Next.Sum = point.Sum
 	return true
 }
 

@@ -61,6 +61,7 @@ func (c *cluster) readFeedPage(f *consumer) {
 	// routedWrites needs the bodies of two shards to differ. No key has so low a hash.
 	request := command.ReadFeedArguments{FeedProgress: f.progress, FirstHash: uint64(f.shard.id), LastHash: math.MaxUint64}
 	request.PageBytes = pick(c.random, command.MinFeedPageBytes, command.LargeFeedPageBytes, command.LargeFeedPageBytes)
+	request.WithPoints = f.shard.store.GetVersion() >= protocol.Version6
 	end := f.shard.store.GetHistory().GetEnd()
 	c.sendHistoryRead(f.shard.buildEmptyKey(), request.BuildCommand(nil), f.isDraining, func(result *command.Result) {
 		if readCount != f.readCount {
@@ -101,6 +102,7 @@ func (f *consumer) checkPage(encoded []byte, end historyfile.Point) {
 		o.cluster.count("history: feed page of a file")
 	}
 	expected := o.listRecordsAfter(point.Position)
+	points := codec.NewReader(page.Points)
 	for reader := codec.NewReader(page.Changes); reader.Len() > 0; {
 		change := command.ReadChange(&reader)
 		requireNoError("decode a change", reader.Err())
@@ -114,6 +116,9 @@ func (f *consumer) checkPage(encoded []byte, end historyfile.Point) {
 		f.rows[string(change.Key)] = applyRecord(f.rows[string(change.Key)], &expected[0].Record)
 		point = expected[0].end
 		expected = expected[1:]
+		if len(page.Points) > 0 && command.ReadFeedProgress(&points) != (command.FeedProgress{Position: point.Position, Sum: point.Sum}) {
+			failf("shard %d: the page lacks the point %+v after %+v", o.id, point, change)
+		}
 	}
 	if point != next {
 		failf("shard %d: the changes of a page end at %+v, and its cursor at %+v", o.id, point, next)
