@@ -47,7 +47,28 @@ func (r *Router) Scan(ctx context.Context, prefix, cursor string, limit int) (en
 	if err != nil || merged.isDone {
 		return merged.entries, "", err
 	}
-	return merged.entries, fmt.Sprintf("%016x", merged.nextCursor), nil
+	return merged.entries, formatScanCursor(merged.nextCursor), nil
+}
+
+func formatScanCursor(hash uint64) string { return fmt.Sprintf("%016x", hash) }
+
+// TruncateScanPage shortens a result of Scan to count entries, from 1, and any further ones with the hash of the last.
+func TruncateScanPage(entries []command.ScanEntry, nextCursor string, count int) ([]command.ScanEntry, string) {
+	if end, hash, ok := findScanBoundary(entries, count); ok {
+		return entries[:end], formatScanCursor(hash)
+	}
+	return entries, nextCursor
+}
+
+// findScanBoundary returns the first entry from minIndex on that a cursor can point at, which it cannot between keys with equal hashes.
+func findScanBoundary(entries []command.ScanEntry, minIndex int) (index int, hash uint64, found bool) {
+	for index = minIndex; index < len(entries); index++ {
+		hash = command.HashKey(entries[index].Key)
+		if hash != command.HashKey(entries[index-1].Key) {
+			return index, hash, true
+		}
+	}
+	return 0, 0, false
 }
 
 // scanCall is one call of Router.Scan. A cursor is a single hash, so a page must cover
@@ -144,11 +165,8 @@ func (s *scanCall) mergeRange(merged, read *scanRange, shard quorum.ShardID) boo
 	if len(merged.entries) > 0 && merged.sizeBytes+read.sizeBytes > maxMergedScanBytes {
 		return false
 	}
-	for count := s.limit - len(merged.entries); count < len(read.entries); count++ {
-		// A cursor cannot point between keys with equal hashes.
-		if hash := command.HashKey(read.entries[count].Key); hash != command.HashKey(read.entries[count-1].Key) {
-			read.entries, read.nextCursor, read.isDone = read.entries[:count], hash, false
-		}
+	if count, hash, ok := findScanBoundary(read.entries, s.limit-len(merged.entries)); ok {
+		read.entries, read.nextCursor, read.isDone = read.entries[:count], hash, false
 	}
 	merged.entries, merged.sizeBytes = append(merged.entries, read.entries...), merged.sizeBytes+read.sizeBytes
 	switch {

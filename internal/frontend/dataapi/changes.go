@@ -24,16 +24,26 @@ func (s *Service) serveListChanges(
 	if invalid != nil {
 		return nil, invalid
 	}
-	page, err := s.config.Router.ListChanges(ctx, router.ListChangesRequest{
-		Key: request.Key, Cursor: request.Cursor, Limit: int(request.Limit), StartTime: startTime, EndTime: endTime,
-	})
-	if err != nil {
-		return nil, ConvertRouterError(err)
+	listing := router.ListChangesRequest{Key: request.Key, Cursor: request.Cursor, Limit: int(request.Limit), StartTime: startTime, EndTime: endTime}
+	for {
+		page, err := s.config.Router.ListChanges(ctx, listing)
+		if err != nil {
+			return nil, ConvertRouterError(err)
+		}
+		changes := convertChanges(page.Changes)
+		count, sizeBytes := len(changes), page.SizeBytes
+		if charge.isJSON {
+			count, sizeBytes = fitJSONPage(changes, measureJSONChange)
+		}
+		if count < len(changes) { // only the shard can make a cursor that points into the page
+			listing.Limit = count
+			continue
+		}
+		if !charge.reserveBytes(sizeBytes) {
+			return nil, charge.describeRefusal()
+		}
+		return &wqkvv1.ListChangesResponse{Changes: changes, Cursor: page.Cursor, RetainedSince: timestamppb.New(page.RetainedSince)}, nil
 	}
-	if !charge.reserveBytes(page.SizeBytes) {
-		return nil, charge.describeRefusal()
-	}
-	return &wqkvv1.ListChangesResponse{Changes: convertChanges(page.Changes), Cursor: page.Cursor, RetainedSince: timestamppb.New(page.RetainedSince)}, nil
 }
 
 // parseTimeBound returns the zero time for an absent field.

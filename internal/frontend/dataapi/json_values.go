@@ -79,7 +79,7 @@ func appendValueFields(encoded []byte, message versionedValue) []byte {
 func appendJSONString(encoded []byte, text string) []byte {
 	encoded = append(encoded, '"')
 	for _, character := range []byte(text) {
-		if character < ' ' || character == '"' || character == '\\' {
+		if needsJSONEscape(character) {
 			encoded = fmt.Appendf(encoded, `\u%04x`, character)
 		} else {
 			encoded = append(encoded, character)

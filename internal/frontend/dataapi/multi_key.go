@@ -114,6 +114,12 @@ func (s *Service) serveScan(ctx context.Context, request *wqkvv1.ScanRequest, ch
 	if err != nil {
 		return nil, ConvertRouterError(err)
 	}
+	jsonBytes := 0
+	if charge.isJSON {
+		var count int
+		count, jsonBytes = fitJSONPage(entries, measureJSONEntry)
+		entries, cursor = router.TruncateScanPage(entries, cursor, count)
+	}
 	response := &wqkvv1.ScanResponse{Entries: make([]*wqkvv1.Entry, len(entries)), Cursor: cursor}
 	messages, sizeBytes := make([]wqkvv1.Entry, len(entries)), 0
 	for index, entry := range entries {
@@ -122,7 +128,7 @@ func (s *Service) serveScan(ctx context.Context, request *wqkvv1.ScanRequest, ch
 		message.Balance = findBalance(entry.Value)
 		sizeBytes += len(entry.Key) + len(entry.Value)
 	}
-	if !charge.reserveBytes(sizeBytes) {
+	if !charge.reserveBytes(max(sizeBytes, jsonBytes)) {
 		return nil, charge.describeRefusal()
 	}
 	return response, nil

@@ -3,6 +3,7 @@ package dataapi
 import (
 	"context"
 	"net/http"
+	"strings"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
@@ -33,6 +34,8 @@ func (b *responseBudget) getMaxValueBytes() int64 { return min(maxBatchValueByte
 // responseCharge is the share of one response. Its methods are safe for concurrent use.
 type responseCharge struct {
 	budget *responseBudget
+	// isJSON means that the response will be encoded as JSON.
+	isJSON bool
 	// valueBytes includes refused and uncharged values.
 	valueBytes, chargedBytes atomic.Int64
 	keyBytes                 atomic.Int64
@@ -93,7 +96,7 @@ func (c *responseCharge) describeRefusal() *connect.Error {
 // limitResponses gives each request a responseCharge.
 func limitResponses(next http.Handler, budget *responseBudget) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		charge := &responseCharge{budget: budget}
+		charge := &responseCharge{budget: budget, isJSON: strings.Contains(strings.ToLower(request.Header.Get("Content-Type")), "json")}
 		defer charge.release()
 		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), responseChargeKey{}, charge)))
 	})

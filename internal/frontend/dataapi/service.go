@@ -52,7 +52,7 @@ type Config struct {
 type Service struct {
 	config       Config
 	pendingCount atomic.Int64
-	watchCount   atomic.Int64
+	watchSlots   watchSlots
 	refusals     refusalCache
 	responses    responseBudget
 }
@@ -67,11 +67,15 @@ func (s *Service) CountPendingRequests() int64 { return s.pendingCount.Load() }
 
 func formatProcedure(methodName string) string { return "/" + wqkvv1connect.KVName + "/" + methodName }
 
+func buildHandlerOptions(maxRequestBytes int) connect.HandlerOption {
+	return connect.WithHandlerOptions(
+		port.BuildHandlerOptions(maxRequestBytes, jsonHooks), connect.WithCodec(unaryCodec{}),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(rejectUnknownFields)))
+}
+
 // AddRoutes routes each method with the lowest role that may call it.
 func (s *Service) AddRoutes(route port.RouteFunc) {
-	options := connect.WithHandlerOptions(
-		port.BuildHandlerOptions(MaxRequestBytes, jsonHooks), connect.WithCodec(unaryCodec{}),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(rejectUnknownFields)))
+	options := buildHandlerOptions(MaxRequestBytes)
 	for _, method := range keyMethods {
 		route(method.role, s.buildJSONHandler(method, port.CheckBody(s.attachCaller(method.buildHandler(s, options)), MaxRequestBytes)), formatProcedure(method.name))
 	}
@@ -79,7 +83,7 @@ func (s *Service) AddRoutes(route port.RouteFunc) {
 		route(security.RoleRead, s.attachCaller(method.buildHandler(s, options)), formatProcedure(method.name))
 	}
 	route(security.RoleRead, s.buildStreamHandler(options), wqkvv1connect.KVStreamExecuteProcedure)
-	route(security.RoleRead, s.attachCaller(s.buildWatchHandler(options)), wqkvv1connect.KVWatchProcedure)
+	route(security.RoleRead, s.attachCaller(s.buildWatchHandler()), wqkvv1connect.KVWatchProcedure)
 }
 
 // findKeyMethod returns nil unless request names a single-key method that its caller may call.

@@ -3,10 +3,11 @@ package dataapi
 import (
 	"context"
 	"errors"
-	"io"
 	"mime"
 	"net/http"
 	"slices"
+	"strconv"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -19,17 +20,20 @@ import (
 	"bunting.example/wqkv/internal/router"
 )
 
+// maxWatchRequestBytes admits a cursor of placement.MaxShardCount shards, with up to 35 characters for each.
+const maxWatchRequestBytes = 3 << 20
+
 var errDraining = errors.New("the server is draining; continue from the last cursor on a new connection")
 
 // buildWatchHandler answers plain JSON with JSON lines, which need no library, and leaves the other protocols to connect.
-func (s *Service) buildWatchHandler(options connect.HandlerOption) http.Handler {
+func (s *Service) buildWatchHandler() http.Handler {
 	enveloped := connect.NewServerStreamHandlerSimple(wqkvv1connect.KVWatchProcedure,
 		func(ctx context.Context, request *wqkvv1.WatchRequest, stream *connect.ServerStream[wqkvv1.WatchResponse]) error {
 			if err := checkUnknownFields(request); err != nil {
 				return newInvalidError("%v", err)
 			}
 			return s.serveWatch(ctx, request, stream.Send)
-		}, options)
+		}, buildHandlerOptions(maxWatchRequestBytes))
 	return port.CheckBody(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type"))
 		if mediaType == "application/json" && request.Method == http.MethodPost {
@@ -37,29 +41,52 @@ func (s *Service) buildWatchHandler(options connect.HandlerOption) http.Handler 
 		} else {
 			enveloped.ServeHTTP(writer, request)
 		}
-	}), MaxRequestBytes)
+	}), maxWatchRequestBytes)
+}
+
+// parseWatchLinesRequest obeys the headers that connect obeys in a unary call. timeout is nil if there is none.
+func parseWatchLinesRequest(request *http.Request) (_ *wqkvv1.WatchRequest, timeout *time.Duration, _ *connect.Error) {
+	if text := request.Header.Get("Connect-Timeout-Ms"); text != "" {
+		const maxDigitCount = 10
+		milliseconds, err := strconv.ParseInt(text, 10, 64)
+		if err != nil || len(text) > maxDigitCount {
+			return nil, nil, newInvalidError("Connect-Timeout-Ms is %q, expected up to %d digits", text, maxDigitCount)
+		}
+		timeout = new(time.Duration(milliseconds) * time.Millisecond)
+	}
+	body, failure := port.ReadBody(request, maxWatchRequestBytes)
+	if failure != nil {
+		return nil, nil, failure
+	}
+	var watch wqkvv1.WatchRequest
+	if err := jsonCodec.Unmarshal(body, &watch); err != nil {
+		return nil, nil, newInvalidError("%v", err)
+	}
+	return &watch, timeout, nil
 }
 
 func (s *Service) serveWatchLines(writer http.ResponseWriter, request *http.Request) {
-	codec := port.JSONCodec{Hooks: jsonHooks}
-	var watch wqkvv1.WatchRequest
-	body, err := io.ReadAll(request.Body)
-	if err == nil {
-		err = codec.Unmarshal(body, &watch)
-	}
-	if err != nil {
-		port.WriteError(writer, request, newInvalidError("%v", err))
+	watch, timeout, invalid := parseWatchLinesRequest(request)
+	if invalid != nil {
+		port.WriteError(writer, request, invalid)
 		return
 	}
+	ctx := request.Context()
+	if timeout != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, *timeout)
+		defer cancel()
+	}
 	var line []byte
-	err = s.serveWatch(request.Context(), &watch, func(response *wqkvv1.WatchResponse) (err error) {
+	err := s.serveWatch(ctx, watch, func(response *wqkvv1.WatchResponse) (err error) {
 		if line == nil {
 			writer.Header().Set("Content-Type", "application/x-ndjson")
 			writer.Header().Set("X-Accel-Buffering", "no") // nginx would hold the lines back
 		}
-		line, err = codec.MarshalAppend(line[:0], response)
+		line, err = jsonCodec.MarshalAppend(line[:0], response)
 		if err == nil {
-			_, err = writer.Write(append(line, '\n'))
+			line = append(line, '\n')
+			_, err = writer.Write(line)
 		}
 		return errors.Join(err, http.NewResponseController(writer).Flush())
 	})
@@ -79,12 +106,13 @@ func (s *Service) serveWatch(ctx context.Context, request *wqkvv1.WatchRequest, 
 	}
 	// The streams have a budget of the responses' size to themselves, so that they never cause the refusal of a read.
 	maxWatchCount := max(s.responses.limitBytes/router.WatchWindowBytes, 1)
-	defer s.watchCount.Add(-1)
-	if s.watchCount.Add(1) > maxWatchCount {
-		return newOverloadError("the server has its limit of %d Watch streams", maxWatchCount)
-	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	slot := &watchSlot{input: port.GetInputContext(ctx), cancel: cancel}
+	if !s.watchSlots.tryAcquire(slot, int(maxWatchCount)) {
+		return newOverloadError("the server has its limit of %d Watch streams", maxWatchCount)
+	}
+	defer s.watchSlots.release(slot)
 	go func() {
 		select {
 		case <-ctx.Done():
@@ -100,9 +128,15 @@ func (s *Service) serveWatch(ctx context.Context, request *wqkvv1.WatchRequest, 
 		if err := from.checkKeys(grant.Watch, request.Prefix); err != nil { // a stream outlives many reloads
 			return err
 		}
+		if !s.watchSlots.setSending(slot, true) {
+			return errWatchEvicted
+		}
+		defer s.watchSlots.setSending(slot, false)
 		return send(&wqkvv1.WatchResponse{Changes: convertChanges(batch.Changes), Cursor: batch.Cursor, InSnapshot: batch.InSnapshot})
 	})
 	switch _, isRouterError := errors.AsType[*router.Error](err); {
+	case errors.Is(context.Cause(ctx), errWatchEvicted):
+		return newOverloadError("%v", errWatchEvicted)
 	case !isRouterError, connect.CodeOf(err) == connect.CodePermissionDenied:
 		return err
 	case errors.Is(context.Cause(ctx), errDraining):

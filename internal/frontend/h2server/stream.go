@@ -43,6 +43,8 @@ type stream struct {
 	// requestAge and writeAge count the stall checks that found the request incomplete, and pendingData unsent.
 	requestAge, writeAge int
 	isRequestUnbounded   bool
+	// isRepeatable is set by MarkRepeatable.
+	isRepeatable bool
 
 	body              bytes.Buffer
 	arrivals          bodyArrivals
@@ -80,7 +82,23 @@ func (s *stream) close() {
 }
 
 // reset aborts the stream with a code that, unlike REFUSED_STREAM, leaves open whether the request took effect.
-func (s *stream) reset() { s.resetWithCode(http2.ErrCodeInternal) }
+func (s *stream) reset() {
+	if s.isRepeatable {
+		s.resetWithCode(http2.ErrCodeEnhanceYourCalm)
+	} else {
+		s.resetWithCode(http2.ErrCodeInternal)
+	}
+}
+
+// MarkRepeatable declares that the request of ctx has no effect. If the server aborts it, gRPC libraries then report
+// resource_exhausted, which callers retry, and not internal. It does nothing for HTTP/1, and takes the mutex.
+func MarkRepeatable(ctx context.Context) {
+	if s, ok := ctx.Value(streamKey{}).(*stream); ok {
+		s.connection.mutex.Lock()
+		defer s.connection.mutex.Unlock()
+		s.isRepeatable = true
+	}
+}
 
 func (s *stream) resetWithCode(code http2.ErrCode) {
 	if !s.isClosed {

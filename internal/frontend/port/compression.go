@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"compress/zlib"
+	"errors"
 	"io"
 	"math"
 	"net/http"
@@ -41,6 +42,34 @@ func (d *limitedDecompressor) Reset(source io.Reader) error {
 	return err
 }
 
+var decompressors = map[string]func(io.Reader) (io.ReadCloser, error){
+	"gzip":    func(source io.Reader) (io.ReadCloser, error) { return gzip.NewReader(source) },
+	"deflate": zlib.NewReader,
+}
+
+// ReadBody returns the content of a request that has passed CheckBody and is not enveloped, as connect does for a unary call.
+func ReadBody(request *http.Request, limitBytes int64) ([]byte, *connect.Error) {
+	body := request.Body
+	if encoding := request.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
+		openReader := decompressors[encoding]
+		if openReader == nil {
+			return nil, newError(connect.CodeUnimplemented, "Content-Encoding is %q, expected gzip, deflate or identity", encoding)
+		}
+		reader, err := openReader(body)
+		if err != nil {
+			return nil, newError(connect.CodeInvalidArgument, "decompress: %v", err)
+		}
+		body = LimitBody(nil, reader, limitBytes)
+	}
+	content, err := io.ReadAll(body)
+	if failure, ok := errors.AsType[*connect.Error](err); ok {
+		return nil, failure
+	} else if err != nil {
+		return nil, newError(connect.CodeInvalidArgument, "read message: %v", err)
+	}
+	return content, nil
+}
+
 // measureDecompressedBytes returns the size, up to limitBytes, to which the one message in body expands, or 0 if it is not compressed.
 func measureDecompressedBytes(request *http.Request, body []byte, limitBytes int64) int {
 	encoding := request.Header.Get("Content-Encoding")
@@ -49,16 +78,11 @@ func measureDecompressedBytes(request *http.Request, body []byte, limitBytes int
 	} else if strings.HasPrefix(strings.ToLower(request.Header.Get("Content-Type")), "application/connect") {
 		encoding, body = request.Header.Get("Connect-Content-Encoding"), getCompressedContent(body)
 	}
-	var reader io.Reader
-	var err error
-	switch {
-	case len(body) > 0 && encoding == "gzip":
-		reader, err = gzip.NewReader(bytes.NewReader(body))
-	case len(body) > 0 && encoding == "deflate":
-		reader, err = zlib.NewReader(bytes.NewReader(body))
-	default:
+	openReader := decompressors[encoding]
+	if openReader == nil || len(body) == 0 {
 		return 0
 	}
+	reader, err := openReader(bytes.NewReader(body))
 	if err != nil {
 		return 0
 	}

@@ -89,7 +89,7 @@ func New(config Config) *Server {
 			if config.ConnContext != nil {
 				ctx = config.ConnContext(ctx, conn)
 			}
-			ctx = context.WithValue(ctx, shutdownSignalKey{}, shutdownSignal)
+			ctx = context.WithValue(attachConn(ctx, conn), shutdownSignalKey{}, shutdownSignal)
 			return s.shedder.buildConnContext(router.WithCaller(ctx, router.NewCallerID()))
 		},
 	}

@@ -87,6 +87,9 @@ func (g *stallGuard) wrapHandler(next http.Handler) http.Handler {
 				defer guarded.account.Release(sizeBytes)
 			}
 		}
+		if request.URL.Path == watchPath {
+			g.prepareWatch(guarded, request)
+		}
 		isUncharged := g.unchargedPathPrefix != "" && strings.HasPrefix(request.URL.Path, g.unchargedPathPrefix)
 		if (request.ContentLength < 0 || request.ContentLength > unchargedBytes) && !isUncharged {
 			body := &guardedBody{ReadCloser: request.Body, meter: bufferlimit.Meter{Account: guarded.account}}
@@ -159,6 +162,8 @@ type guardedWriter struct {
 	account *bufferlimit.Account
 	// timeout is zero for HTTP/2, whose server times the writes itself.
 	timeout time.Duration
+	// maxWriteBytes, unless it is 0, divides a write into parts that each have the whole timeout.
+	maxWriteBytes int
 }
 
 // Unwrap is for http.ResponseController.
@@ -188,8 +193,19 @@ func (w *guardedWriter) Write(data []byte) (int, error) {
 		w.account.Charge(sizeBytes)
 		defer w.account.Release(sizeBytes)
 	}
-	w.extendDeadline()
-	return w.ResponseWriter.Write(data)
+	writtenBytes := 0
+	for {
+		part := data[writtenBytes:]
+		if w.maxWriteBytes > 0 {
+			part = part[:min(len(part), w.maxWriteBytes)]
+		}
+		w.extendDeadline()
+		count, err := w.ResponseWriter.Write(part)
+		writtenBytes += count
+		if err != nil || writtenBytes == len(data) {
+			return writtenBytes, err
+		}
+	}
 }
 
 func (w *guardedWriter) Flush() {
