@@ -12,12 +12,23 @@ import (
 
 // startFlakyBalancer forwards connections to target, except that it closes the next one while closesNext is set.
 func startFlakyBalancer(t *testing.T, target string, closesNext *atomic.Bool) (address string) {
+	return startForwarder(t, func() string {
+		if closesNext.Swap(false) {
+			return ""
+		}
+		return target
+	})
+}
+
+// startForwarder forwards each connection to the address that selectTarget returns, and closes it if that is empty.
+func startForwarder(t *testing.T, selectTarget func() string) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	failOnError(t, err)
 	context.AfterFunc(t.Context(), func() { _ = listener.Close() })
 	forward := func(caller net.Conn) {
 		defer caller.Close()
-		if closesNext.Swap(false) {
+		target := selectTarget()
+		if target == "" {
 			return
 		}
 		node, err := net.Dial("tcp", target)
