@@ -43,5 +43,15 @@ func init() {
 			original: "s.outcomes.RestartRetention()", replacement: "",
 			testPackage: "core/engine", testName: "TestRetentionStartsAgainAfterUnlimited",
 		},
+		{
+			name: "import_recreates_key_deleted_during_run", file: "core/keys/deletion_tracker.go",
+			original: " && t.lastVersions[keyHash] < startVersion", replacement: "",
+			testPackage: "core/kv", testName: "TestTrackedRunRecreatesOnlyKeysDeletedBeforeItsStart",
+		},
+		{
+			name: "import_recreates_key_after_overflow", file: "core/keys/deletion_tracker.go",
+			original: " && t.completeAfter < startVersion", replacement: "",
+			testPackage: "core/kv", testName: "TestTrackedRunRecreatesOnlyKeysDeletedBeforeItsStart",
+		},
 	}...)
 }

@@ -49,7 +49,7 @@ func init() {
 		},
 		{
 			name: "import_run_outlives_its_tracking", file: "core/keys/deletion_tracker.go",
-			original: "t.startVersions = nil", replacement: "",
+			original: "*t = deletionTracker{}\n\t\treturn false", replacement: "return false",
 			testPackage: "core/kv", testName: "TestTrackedRunCreatesNoKeyDeletedSinceItsStart",
 		},
 		{

@@ -14,6 +14,7 @@ type ImportArguments struct {
 	// Overwrite also replaces another value.
 	Overwrite bool
 	// Create also recreates a key that was deleted after an earlier Import named it.
+	// With AbsentCreated, that deletion must precede the run with TrackedStartVersion, which the shard must still track.
 	Create bool
 	// IsAccount means that Command.Value is an Account without amounts besides its balance. Only a missing key becomes it. It needs an Absent policy.
 	IsAccount bool

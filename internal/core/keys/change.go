@@ -35,6 +35,7 @@ func (s *State) applyChange(location *Location, applied *change) {
 		} else {
 			s.SuspectDeletions()
 		}
+		s.imports.deletions.noteDeletion(trackedDeletion{location.hash, applied.version})
 		s.table.deleteKey(location)
 	case location.IsAccount():
 		s.putAccount(location, applied.key, applied.value, applied.version, location.GetAccountData())

@@ -54,8 +54,8 @@ func (s *View) GetTombstones() []uint64 { return s.tombstones }
 
 // EvaluateMissingKey returns the reason not to create the missing key of an Import.
 func (s *State) EvaluateMissingKey(request *command.Command, keyHash uint64) command.Reason {
-	switch {
-	case request.Import.Create:
+	switch arguments := &request.Import; {
+	case arguments.Create && (arguments.Absent != command.AbsentCreated || s.imports.deletions.mayRecreate(keyHash, arguments.TrackedStartVersion)):
 		return command.ReasonNone
 	case s.hasTombstone(request.Key, keyHash):
 		return command.ReasonDeleted

@@ -114,6 +114,9 @@ func (s *View) YieldImportHistory(yield stateformat.YieldSection) bool {
 	if len(s.imports.deletions.startVersions) > 0 && !yield(stateformat.TrackedRunSection, s.imports.deletions.appendTo(nil)) {
 		return false
 	}
+	if !stateformat.YieldRuns(stateformat.TrackedDeletionSection, s.imports.deletions.recent, trackedDeletion.appendTo, yield) {
+		return false
+	}
 	return stateformat.YieldRuns(stateformat.ImportRunSection, s.imports.runs, importRun.appendTo, yield)
 }
 

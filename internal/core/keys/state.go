@@ -57,5 +57,5 @@ func (s *State) CountDataBytes() int64 {
 // CountMemoryBytes returns the allocated memory, unused capacity included.
 func (s *State) CountMemoryBytes() int64 {
 	return s.table.getMemoryBytes() + s.tombstones.getMemoryBytes() + s.keyedTombstones.getMemoryBytes() +
-		importRunBytes*int64(cap(s.imports.runs))
+		importRunBytes*int64(cap(s.imports.runs)) + trackedDeletionBytes*int64(len(s.imports.deletions.recent))
 }

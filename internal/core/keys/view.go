@@ -121,6 +121,8 @@ func (s *State) LoadSection(tag stateformat.SectionTag, fields *codec.Reader) bo
 		for fields.Len() > 0 {
 			s.keyedTombstones.addHash(readKeyedTombstone(fields))
 		}
+	case stateformat.TrackedDeletionSection:
+		s.imports.deletions.readRecent(fields)
 	case stateformat.MissingTombstonesSection:
 		s.imports.lacksTombstones = fields.Bool()
 	case stateformat.ImportRunSection:

@@ -159,3 +159,37 @@ func TestTrackedRunCreatesNoKeyDeletedSinceItsStart(t *testing.T) {
 	expectRow(abandoned, "untracked", command.ReasonPossiblyDeleted)
 	expectRow(later, "untracked", command.ReasonNone)
 }
+
+func TestTrackedRunRecreatesOnlyKeysDeletedBeforeItsStart(t *testing.T) {
+	shard := kvtest.NewShard()
+	deleteImportedKey := func(key string) {
+		shard.ImportKey(command.ImportArguments{Create: true}, key, "5")
+		shard.DeleteKey([]byte(key))
+	}
+	expectRow := func(startVersion uint64, key string, expected command.Reason) {
+		t.Helper()
+		shard.ReloadStore(t)
+		result := shard.ImportKey(command.ImportArguments{Create: true, Absent: command.AbsentCreated, TrackedStartVersion: startVersion}, key, "5")
+		if result.Reason != expected || !result.Status.IsDefinite() {
+			t.Errorf("the row of %s gave %+v, expected the reason %v", key, result, expected)
+		}
+	}
+	deleteImportedKey("before")
+	first := beginTrackedRun(t, shard, 1)
+	deleteImportedKey("between")
+	second := beginTrackedRun(t, shard, 2)
+	deleteImportedKey("during")
+	expectRow(first, "before", command.ReasonNone)
+	expectRow(first, "between", command.ReasonDeleted)
+	expectRow(second, "between", command.ReasonNone)
+	expectRow(second, "during", command.ReasonDeleted)
+
+	for range command.MaxTrackedDeletions {
+		deleteImportedKey("session")
+	}
+	expectRow(second, "during", command.ReasonDeleted)
+	third := beginTrackedRun(t, shard, 3)
+	beginImport(t, shard, command.BeginImportArguments{RunID: 3, ExpectedStartVersion: third, Tracking: command.TrackingEnds})
+	expectRow(third, "during", command.ReasonDeleted)
+	expectRow(beginTrackedRun(t, shard, 4), "during", command.ReasonNone)
+}

@@ -47,6 +47,9 @@ const (
 // LatestIdentitySection has the latest timestamp of a retained outcome's identity, from protocol version 6 on.
 const LatestIdentitySection SectionTag = 136
 
+// TrackedDeletionSection has the deletions during unfinished imports, from protocol version 6 on.
+const TrackedDeletionSection SectionTag = 137
+
 // These sections have the history of imports, from protocol version 5 on.
 const (
 	MissingTombstonesSection SectionTag = 52

@@ -20,7 +20,7 @@ import (
 type ImportOptions struct {
 	// Overwrite replaces the value of a key that has not changed since the file's first run with this option.
 	Overwrite bool
-	// RecreateDeleted writes deleted keys, in the file's first run with this option. It implies CreateAbsent.
+	// RecreateDeleted writes the keys that were deleted before the file's first run with this option. It implies CreateAbsent.
 	RecreateDeleted bool
 	// CreateAbsent writes a missing key without a tombstone, even if it may have been deleted before the file's first run with this option.
 	CreateAbsent bool
@@ -36,11 +36,22 @@ type RowDigest uint64
 // AddRow adds a row whose key is not in the set yet.
 func (d *RowDigest) AddRow(key, value []byte) { *d += RowDigest(xxh3.HashSeed(value, xxh3.Hash(key))) }
 
-const createAbsentFlag = "create-absent"
+const (
+	createAbsentFlag    = "create-absent"
+	recreateDeletedFlag = "recreate-deleted"
+)
 
 // buildRunID keeps the runs with different flags apart: a file's first --recreate-deleted usually follows a run without it.
 func (d RowDigest) buildRunID(flag string) command.ImportRunID {
 	return command.ImportRunID(xxh3.Hash(codec.AppendUint64([]byte(flag), uint64(d))))
+}
+
+// buildTrackedRunID names the run that creates missing keys.
+func (d RowDigest) buildTrackedRunID(recreatesDeleted bool) command.ImportRunID {
+	if recreatesDeleted {
+		return d.buildRunID(recreateDeletedFlag)
+	}
+	return d.buildRunID(createAbsentFlag)
 }
 
 // ImportPlan has the arguments of the rows of each data shard. Element i is that of shard i+1.
@@ -75,13 +86,14 @@ func (c Cluster) BeginImport(ctx context.Context, digest RowDigest, options Impo
 		return nil, buildPreconditionError("the cluster is at protocol version 5, which cannot tell whether a missing key was deleted after this import first ran. " +
 			"Finish the upgrade, or pass --new-run to create such keys too")
 	case !clusterMap.Supports(protocol.Version6):
-		plan = c.BuildUniformPlan(command.ImportArguments{Overwrite: options.Overwrite, Absent: command.AbsentAlwaysCreated})
+		plan = c.BuildUniformPlan(command.ImportArguments{Overwrite: options.Overwrite, Create: options.RecreateDeleted, Absent: command.AbsentAlwaysCreated})
 	default:
-		runs, err := c.beginRun(ctx, digest.buildRunID(createAbsentFlag), options.IsNewRun, command.TrackingBegins)
+		runs, err := c.beginRun(ctx, digest.buildTrackedRunID(options.RecreateDeleted), options.IsNewRun, command.TrackingBegins)
 		if err != nil {
 			return nil, err
 		}
 		for index, run := range runs {
+			plan[index].Create = options.RecreateDeleted
 			plan[index].Absent = command.AbsentCreated
 			plan[index].TrackedStartVersion = run.startVersion
 		}
@@ -96,12 +108,13 @@ func (c Cluster) BeginImport(ctx context.Context, digest RowDigest, options Impo
 		}
 	}
 	if options.RecreateDeleted {
-		runs, err := c.beginRun(ctx, digest.buildRunID("recreate-deleted"), options.IsNewRun, command.TrackingUnused)
-		if err != nil {
-			return nil, err
+		// From version 6 the tracked run is that of this option, which implies CreateAbsent. Version 5 has no tracked run.
+		flag := recreateDeletedFlag
+		if clusterMap.Supports(protocol.Version6) {
+			flag = createAbsentFlag
 		}
-		for index, run := range runs {
-			plan[index].Create = !run.isRepeat // a tombstone has no version, so it may be from after the first run
+		if _, err := c.beginRun(ctx, digest.buildRunID(flag), options.IsNewRun, command.TrackingUnused); err != nil {
+			return nil, err
 		}
 	}
 	return plan, nil
@@ -114,7 +127,7 @@ func (c Cluster) EndImport(ctx context.Context, digest RowDigest, plan ImportPla
 	}
 	_, err := c.sendBeginImport(ctx, func(index int) command.BeginImportArguments {
 		return command.BeginImportArguments{
-			RunID: digest.buildRunID(createAbsentFlag), ExpectedStartVersion: plan[index].TrackedStartVersion, Tracking: command.TrackingEnds,
+			RunID: digest.buildTrackedRunID(plan[0].Create), ExpectedStartVersion: plan[index].TrackedStartVersion, Tracking: command.TrackingEnds,
 		}
 	})
 	return err

@@ -53,7 +53,7 @@ On a terminal, the command shows the file's totals and asks instead.`,
 	// These four are off because each can undo a client's write or deletion; see journal/k10-totals-and-truncated-imports.md.
 	command.Flags().BoolVar(&importOptions.Overwrite, "overwrite", false, "replace the values of keys that exist, except those written since the first such run of the same rows")
 	command.Flags().BoolVar(&importOptions.CreateAbsent, "create-absent", false, "create missing keys although the cluster cannot tell whether they were deleted before the first such run of the same rows")
-	command.Flags().BoolVar(&importOptions.RecreateDeleted, "recreate-deleted", false, "also write keys that are known to be deleted, in the first such run of the same rows; implies --create-absent")
+	command.Flags().BoolVar(&importOptions.RecreateDeleted, "recreate-deleted", false, "also write keys that were deleted before the first such run of the same rows; implies --create-absent")
 	command.Flags().BoolVar(&importOptions.IsNewRun, "new-run", false, "count this --overwrite, --create-absent or --recreate-deleted as the first run of its rows, which undoes later writes")
 	expectedRowCount := command.Flags().Int64("expect-rows", 0, "import nothing unless the file has this many rows, the header excluded")
 	expectedSum := command.Flags().String("expect-sum", "", "import nothing unless the integer values have this `total`: in stored units, or with decimals as in the file")

@@ -116,6 +116,31 @@ func TestRepeatOfInterruptedImportCreatesNoDeletedKey(t *testing.T) {
 	runCommand(t, exitSuccess, buildImportArguments(t, writeImportFile(t, "account,balance\nsession/1,1\n"), "--create-absent")...)
 }
 
+func TestImportRecreatesNoKeyDeletedDuringItsRun(t *testing.T) {
+	cluster := connectBulkCluster(t, startTestCluster(t, 5))
+	path := writeImportFile(t, "account,balance\naccount/1,1000\naccount/2,70\n")
+	runCommand(t, exitSuccess, buildImportArguments(t, path)...)
+	runCommand(t, exitSuccess, "delete", "account/2", "--overwrite")
+	var digest bulk.RowDigest
+	digest.AddRow([]byte("account/1"), []byte("1000"))
+	digest.AddRow([]byte("account/2"), []byte("70"))
+	plan, err := cluster.BeginImport(t.Context(), digest, bulk.ImportOptions{RecreateDeleted: true})
+	failOnError(t, err)
+	runCommand(t, exitSuccess, "delete", "account/1", "--overwrite")
+
+	// The first run reaches this row only now, and is then interrupted.
+	row := command.Command{Kind: command.Import, Key: []byte("account/1"), Value: []byte("1000"), RequestID: cluster.NewRequestID()}
+	shard := cluster.Router.GetMap().FindShard(command.HashKey(row.Key))
+	row.Import = plan[shard-1]
+	result, err := cluster.Router.DoOnShard(t.Context(), shard, &row)
+	if err != nil || result.Reason != command.ReasonDeleted {
+		t.Errorf("the row gave %+v, error %v; expected the key to stay deleted", result, err)
+	}
+	runCommand(t, exitRejected, buildImportArguments(t, path, "--recreate-deleted")...)
+	runCommand(t, exitRejected, "get", "account/1")
+	expectValue(t, "account/2", "70")
+}
+
 func TestOverwriteNeedsNewRunOnceRunsAreForgotten(t *testing.T) {
 	cluster := connectBulkCluster(t, startTestCluster(t, 5))
 	overwrite := buildImportArguments(t, writeImportFile(t, "account,balance\naccount/1,1000\n"), "--overwrite")
