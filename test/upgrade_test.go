@@ -156,6 +156,9 @@ func TestProtocolVersionWaitsForEveryNodeAndThenExcludesOldBinaries(t *testing.T
 	data, dead := dataSet{"before", 50, 20}, c.Nodes[6]
 	c.writeData(data)
 	c.restartWith(binaryPath, c.Nodes[:6]...)
+	// Both binaries apply these holds and transfers, and must reach the same state.
+	c.requireBalances("mixed", c.startReleasedLoad("mixed", c.Endpoints).stop())
+	requireNoError(t, c.CompareDigests(t.Context()))
 	requireNoError(t, c.KillNodes(dead))
 	c.Endpoints = c.Endpoints[:6]
 	c.waitForOutput("are removed: n7.", "status")
