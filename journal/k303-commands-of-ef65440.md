@@ -18,8 +18,10 @@ A backup never has an earlier format version than its shard.
 A directory of version 4 still opens, and runs by those rules until every node is up. It accepts only peers of this release, since a node of `cc1d362a` would pass on what this one refuses.
 `api_version` remains as the record that the operator has chosen a retention, and 4 can no longer be set.
 
-**Remainder.** The `status` of `ef65440` sends no version, and its request has the same fields and headers as that of `cc1d362a`, so a node cannot refuse it. Its `--check` is right only as far as the fields that it reads count archive files.
+The `status` of `ef65440` sends no version, and its request has the same fields and headers as that of `cc1d362a`, so a node cannot refuse it. So a member that is fetching the archive is no longer listed in `ready`, a field that every release's `--check` reads.
+
+**Remainder.** An earlier `--check` does not know that a former member keeps the files of a substitute, so `--without` that member can pass.
 
 **Cost.** A cluster of `cc1d362a` must end its use of the old forms before its upgrade. `--max-protocol-version 4` is gone, and with it the test that restored old backups into a new cluster of version 4.
 
-**Tests.** `TestRefusedReleaseIsUpgradedByStoppingAllNodes`, `TestNewClusterRefusesOldFormsOnEveryPath`, `TestBackupNeverHasEarlierFormatThanItsShard`.
+**Tests.** `TestRefusedReleaseIsUpgradedByStoppingAllNodes`, `TestNewClusterRefusesOldFormsOnEveryPath`, `TestBackupNeverHasEarlierFormatThanItsShard`, `TestMemberThatFetchesTheArchiveIsNotReady`.

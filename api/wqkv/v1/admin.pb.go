@@ -1167,7 +1167,7 @@ type ShardStatus struct {
 	KeyCount     uint64 `protobuf:"varint,14,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
 	Recovering   bool   `protobuf:"varint,15,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	LostState    bool   `protobuf:"varint,16,opt,name=lost_state,json=lostState,proto3" json:"lost_state,omitempty"`
-	// On the leader: the members that are caught up and not recovering.
+	// On the leader: the members that are caught up, and neither recovering nor fetching the archive.
 	Ready []string `protobuf:"bytes,17,rep,name=ready,proto3" json:"ready,omitempty"`
 	// While a change is joint: the table being replaced, whose threshold every quorum also needs.
 	PreviousMembers        []*Member `protobuf:"bytes,18,rep,name=previous_members,json=previousMembers,proto3" json:"previous_members,omitempty"`

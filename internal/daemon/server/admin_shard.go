@@ -12,6 +12,7 @@ import (
 	"bunting.example/wqkv/internal/base/timeutil"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/engine"
+	"bunting.example/wqkv/internal/core/filesync"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/daemon/node"
@@ -78,10 +79,18 @@ func (s *server) convertShardStatus(status engine.ShardStatus) *wqkvv1.ShardStat
 			IdempotencyRecordCount: stats.IdempotencyCount,
 		}
 	}
-	for _, id := range status.Ready {
+	for _, id := range listReadyMembers(status.Ready, status.Archive.IncompleteMembers) {
 		converted.Ready = append(converted.Ready, s.getNodeName(id))
 	}
 	return converted
+}
+
+// listReadyMembers omits the members that are fetching the archive. The `status --check` of commit ef65440 knows no other
+// field for that, and a node cannot refuse it, since it sends no version.
+func listReadyMembers(caughtUp []quorum.NodeID, incomplete []filesync.IncompleteMember) []quorum.NodeID {
+	return slices.DeleteFunc(slices.Clone(caughtUp), func(id quorum.NodeID) bool {
+		return slices.ContainsFunc(incomplete, func(member filesync.IncompleteMember) bool { return member.Node == id && member.IsFetching })
+	})
 }
 
 func (s *server) convertMembers(table quorum.Table) (members []*wqkvv1.Member) {

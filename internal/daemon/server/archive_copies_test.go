@@ -61,8 +61,12 @@ func TestNodeWithoutItsArchiveFilesIsNotRecovered(t *testing.T) {
 	})
 	waitUntil(t, "only the files keep a shard below its margin", func() bool {
 		status := mustCall(t, nodes[0].admin.GetClusterStatus, &wqkvv1.GetClusterStatusRequest{IncludeShards: true})
-		return len(status.ShardsBelowMargin) == 1 && len(status.Shards[status.ShardsBelowMargin[0]].Ready) == 5 &&
-			clusterstatus.CheckMaintenance(status, nil) != nil
+		isRecovering := func(node *wqkvv1.NodeSummary) bool { return node.StatusError != "" || node.RecoveringCount > 0 }
+		if len(status.ShardsBelowMargin) != 1 || slices.ContainsFunc(status.Nodes, isRecovering) {
+			return false
+		}
+		shard := status.Shards[status.ShardsBelowMargin[0]]
+		return len(shard.Ready) == 3 && len(shard.IncompleteMembers) == 2 && clusterstatus.CheckMaintenance(status, nil) != nil
 	})
 
 	config := fetching.config

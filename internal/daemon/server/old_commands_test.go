@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -8,6 +9,8 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/filesync"
+	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/testsupport/kvtest"
 )
 
@@ -40,4 +43,12 @@ func TestBackupNeverHasEarlierFormatThanItsShard(t *testing.T) {
 	shard.Execute(kvtest.WithKey("opening", command.CreateAccountArguments{Asset: "USD"}.BuildCommand([]byte("alice"))))
 	expectCode(isExport, 5, 0, refused)
 	expectCode(isExport, 5, 6, accepted)
+}
+
+func TestMemberThatFetchesTheArchiveIsNotReady(t *testing.T) {
+	incomplete := []filesync.IncompleteMember{{Node: 2, IsFetching: true}, {Node: 3, Keeper: 6}}
+	ready := listReadyMembers([]quorum.NodeID{1, 2, 3}, incomplete)
+	if !slices.Equal(ready, []quorum.NodeID{1, 3}) {
+		t.Errorf("the ready members are %v, expected 1 and the substitute 3", ready)
+	}
 }
