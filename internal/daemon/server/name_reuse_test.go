@@ -24,14 +24,16 @@ func TestOldVoteTableNamesRemovedNodeApartFromItsSuccessor(t *testing.T) {
 		return mustCall(t, nodes[1].admin.RemoveNode, &wqkvv1.RemoveNodeRequest{Node: "n6"}).Done
 	})
 	nodes[5] = startNode(t, stopForEmptyDirectory(t, nodes[5]), nil)
-	waitUntil(t, "the new n6 has its replicas", func() bool { return addNodes(t, nodes[1], nodes[5]).Done })
-	for _, node := range nodes[:5] {
+	addNodes(t, nodes[1], nodes[5])
+	clusterMap := loadMapFrom(t, nodes[5])
+	for _, node := range nodes {
 		node.stop()
 	}
 
-	// n1 returns with tables that name the removed n6. The new n6 gives it the map, and no leader updates the tables.
+	// n1 returns with tables that name the removed n6. It is alone, since any other member could bring it a newer table.
 	nodes[0] = startCopy(t, oldConfig)
-	waitForMaps(t, nodes[:1], getNodeInfo(t, nodes[5]).MapVersion)
+	mustCall(t, nodes[0].admin.InstallMap, &wqkvv1.InstallMapRequest{EncodedMap: clusterMap.Encode()})
+	waitForMaps(t, nodes[:1], clusterMap.Version)
 	if statusCode, body := nodes[0].sendHTTP(t, "/metrics", "", nil); statusCode != http.StatusOK {
 		t.Errorf("/metrics returned %d, expected 200:\n%s", statusCode, body)
 	}
