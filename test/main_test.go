@@ -57,6 +57,8 @@ func TestMain(m *testing.M) {
 	if err := os.Setenv(runtimeDirectoryVariable, runtimeDirectory); err != nil {
 		log.Panic(err)
 	}
+	// A local cluster passes no WQKV_ variable to its nodes.
+	harness.ServerArguments = append(harness.ServerArguments, "--runtime-dir", runtimeDirectory)
 	m.Run()
 }
 
