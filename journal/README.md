@@ -21,7 +21,7 @@ An entry describes the code at the time when it was written, so its names and fi
 
 ## Conventions
 
-- An ID such as K16 names a bug. Its line in this index gives the symptom. Most are fixed, and [Known issues](../docs/known-issues.md) lists those that are still open.
+- An ID such as K16 names a bug. Its line in this index gives the symptom. Most are fixed, and [Known issues](../README.md#known-issues) lists those that are still open.
 - *Reverted* marks an entry whose code [was not kept](reverted-speed-work.md). The commits that such an entry cites, or a section named "Reverted additions", are not in the repository. *Superseded* marks an entry whose design a later one has replaced.
 - The four earlier releases are the commits `2b31e5e`, `8f30b3f`, `6a4e5e2` and `ef65440`, with protocol versions 1 to 4.
 - A new entry gets one line in its subject below.
