@@ -14,10 +14,13 @@ const (
 	// FlagSmallOutcome keeps the key's value out of the stored outcome of a rejected Put. The leader sets it.
 	FlagSmallOutcome Flags = 1 << 5
 	// FlagZeroMinimum means that the caller of a Transfer has passed a min_balance of 0. It shares the bit of a Put's
-	// flag, which no fingerprint covers, because protocol version 5 could not tell that minimum from none.
+	// flag, because protocol version 5 could not tell that minimum from none. See outcome.Digest.MarkAccountMinimum.
 	FlagZeroMinimum = FlagSmallOutcome
 	// FlagDefaultMinimum makes an Add that is no debit ignore MinBalance.
 	FlagDefaultMinimum Flags = 1 << 6
+	// FlagPresumedMinimum means that a node has added FlagZeroMinimum for a sender of protocol version 5, whose caller
+	// may have passed no min_balance. It shares the bit of an Add's flag. Only a cluster at version 6 sets it.
+	FlagPresumedMinimum = FlagDefaultMinimum
 	// FlagIdempotencyKey means that RequestID comes from SetIdempotencyKey.
 	FlagIdempotencyKey Flags = 1 << 7
 	// flagFirstSent announces Command.FirstSentMs after the identity. AppendTo derives it, and Decode removes it.
@@ -58,8 +61,8 @@ func appendHeader(dst []byte, kind Kind, flags Flags) []byte {
 	return append(dst, byte(kind)|byte(flags))
 }
 
-// SetEncodedZeroMinimum adds FlagZeroMinimum to an encoded Transfer. Both forms of the header have it in their first byte.
-func SetEncodedZeroMinimum(encoded []byte) { encoded[0] |= byte(FlagZeroMinimum) }
+// AddEncodedFlags adds flags of the short header to an encoded command. Both forms of the header have them in their first byte.
+func AddEncodedFlags(encoded []byte, flags Flags) { encoded[0] |= byte(flags) }
 
 // readHeader returns the header of an encoded command and its size, or zeros if it is malformed.
 func readHeader(encoded []byte) (kind Kind, flags Flags, size int) {

@@ -41,7 +41,11 @@ func (s *State) DigestHashedRequest(request *command.Command, keyHash uint64, ea
 			return unkeyed
 		}
 	}
-	s.scratch = AppendArguments(s.scratch[:0], request, command.FlagDefaultMinimum, keySecret.HashBytes(request.Value))
+	keptFlags := command.FlagDefaultMinimum
+	if request.Kind == command.Transfer {
+		keptFlags = 0 // the bit is FlagPresumedMinimum, in which two attempts can differ
+	}
+	s.scratch = AppendArguments(s.scratch[:0], request, keptFlags, keySecret.HashBytes(request.Value))
 	digest.Fingerprint = keySecret.HashBytes(s.scratch)
 	return digest
 }
@@ -49,7 +53,7 @@ func (s *State) DigestHashedRequest(request *command.Command, keyHash uint64, ea
 // HasOtherArguments reports whether first, the record of digest, is that of a write with other arguments than request.
 // A hold from before protocol version 4 keeps its unkeyed fingerprint when a closing gives it a keyed identity.
 func (s *State) HasOtherArguments(request *command.Command, digest *Digest, first *First) bool {
-	if first.Fingerprint == digest.Fingerprint {
+	if first.Fingerprint == digest.Fingerprint || matchesMinimumMark(request, first.Fingerprint^digest.Fingerprint) {
 		return false
 	}
 	mayBeEarlierHold := request.Transfer.HoldTimeoutMs > 0 && first.Fingerprint <= math.MaxUint32

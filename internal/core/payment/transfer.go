@@ -264,6 +264,9 @@ func findDestination(key []byte, shardCount uint32) quorum.ShardID {
 // ApplyTransfer executes the debit of a transfer or a hold whose identity has no record.
 func (s *State) ApplyTransfer(request *command.Command, digest outcome.Digest, version uint64, result *command.Result) {
 	location := s.keys.FindKey(digest.KeyHash, request.Key)
+	if location.IsAccount() {
+		digest.MarkAccountMinimum(request)
+	}
 	if needsDecision(request, &location) {
 		s.decideTransfer(request, &digest, &location, version, result)
 		return

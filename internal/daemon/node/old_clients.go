@@ -5,16 +5,26 @@ package node
 import (
 	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/placement"
 )
 
 // keepZeroMinimum makes the Transfer of a sender of protocol version 5 stop at 0 even if its first key is an account with an
 // overdraft. Such a sender encodes a min_balance of 0 like none, and promises that bound for both. body encodes request.
-// It does not consult the map, which may be older than the leader's. The rules of version 5 ignore the flag.
-func keepZeroMinimum(request *command.Command, body []byte, senderVersion protocol.Version) {
-	if senderVersion < protocol.Version6 && request.Kind == command.Transfer && !request.HasMinBalance() {
-		request.SetMinBalance(0)
-		command.SetEncodedZeroMinimum(body)
+//
+// The bound does not depend on clusterMap, which may be older than the leader's, and the rules of version 5 ignore its flag.
+// The second flag lets the request, or its Resolve, count as a resend of either form. A node of version 5 would
+// take that flag for an argument.
+func keepZeroMinimum(request *command.Command, body []byte, senderVersion protocol.Version, clusterMap *placement.Map) {
+	isTransfer := request.Kind == command.Transfer || request.HasResolvedWrite() && request.ResolvedKind == command.Transfer
+	if senderVersion >= protocol.Version6 || !isTransfer || request.HasMinBalance() {
+		return
 	}
+	flags := command.FlagZeroMinimum
+	if clusterMap.Supports(protocol.Version6) {
+		flags |= command.FlagPresumedMinimum
+	}
+	request.Flags |= flags
+	command.AddEncodedFlags(body, flags)
 }
 
 // buildOldFormRefusal answers a request with command.SessionOldForm. A frontend of this release names the one form itself.

@@ -57,8 +57,8 @@ func TestExampleFileLimitsCheckout(t *testing.T) {
 		"turn":                    {command.Command{Kind: command.Turn, Key: []byte("account/1")}, "put"},
 		"probe":                   {*command.BuildProbe(), ""},
 		"scan of one key":         {command.Command{Kind: command.Scan, Scan: command.ScanArguments{Limit: 1}}, "scan"},
-		"resolve without a write": {command.Command{Kind: command.Resolve, Key: []byte("account/1")}, ""},
-		"resolve on a payee":      {command.Command{Kind: command.Resolve, Key: []byte("fee/1")}, "resolve"},
+		"resolve without a write": {command.Command{Kind: command.Resolve, Key: []byte("account/1")}, "put"},
+		"resolve on a payee":      {command.Command{Kind: command.Resolve, Key: []byte("fee/1")}, "read"},
 	} {
 		requests := []command.Command{test.request}
 		if test.request.Kind.HasOwnIdentity() {
@@ -68,6 +68,21 @@ func TestExampleFileLimitsCheckout(t *testing.T) {
 			err := permit.CheckCommand(&request)
 			if (err == nil) != (test.expected == "") || err != nil && !strings.Contains(err.Error(), "no grant of "+test.expected) {
 				t.Errorf("%s, as %s: the error is %v, expected %q", name, request.Kind, err, test.expected)
+			}
+		}
+	}
+}
+
+func TestResolveWithoutItsWriteNeedsTheGrantsOfAnUpdate(t *testing.T) {
+	for operations, isAllowed := range map[string]bool{`"update_account"`: false, `"read", "add", "transfer"`: false, `"put"`: false, `"put", "read"`: true} {
+		file, err := loadContent(t, `grant = [{name = "service", prefixes = ["a/"], operations = [`+operations+`]}]`)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, flags := range []command.Flags{0, command.FlagIdempotencyKey} {
+			err := file.GetPermit("service", security.RoleWrite).CheckCommand(&command.Command{Kind: command.Resolve, Key: []byte("a/1"), Flags: flags})
+			if (err == nil) != isAllowed {
+				t.Errorf("with the operations %s and flags %x the error is %v, expected allowed=%t", operations, flags, err, isAllowed)
 			}
 		}
 	}

@@ -7,15 +7,14 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 )
 
-// anyWrite contains the operations whose writes a Resolve can name.
-const anyWrite = Put | Delete | Add | TransferFrom | Hold | Capture | Void | CreateAccount | UpdateAccount
-
 // keyOperations has what each kind needs on Command.Key. If that is the prefix of a read, a rule's prefix must begin it too.
 var keyOperations = [command.KindCount]Operation{
 	command.Get: Read, command.GetAccount: Read, command.ListHolds: Read, command.Lookup: Read,
 	command.Scan: Scan, command.ListChanges: History, command.ReadFeed: Watch,
 	command.Put: Put, command.Turn: Put | Read, command.Delete: Delete, command.Add: Add, command.Import: Import,
 	command.Capture: Capture, command.Void: Void, command.CreateAccount: CreateAccount, command.UpdateAccount: UpdateAccount,
+	// Without its write, it is that of an Update. It can show any write's outcome, as a Lookup does, and use up its identity, as a Put does.
+	command.Resolve:  Put | Read,
 	command.Snapshot: Export, // only a rule with the prefix "" has it
 }
 
@@ -113,7 +112,7 @@ func (p Permit) checkAgainst(rules []rule, request *command.Command) error {
 	case request.HasResolvedWrite(): // it can cancel that write
 		write := request.GetResolvedWrite()
 		return p.checkKeyed(rules, &write)
-	case kind == command.Resolve && findOperations(rules, request.Key)&anyWrite != 0, request.IsProbe():
+	case request.IsProbe():
 		return nil
 	case keylessOperations[kind] != 0:
 		if slices.ContainsFunc(rules, func(candidate rule) bool { return candidate.operations&keylessOperations[kind] != 0 }) {
