@@ -80,7 +80,7 @@ func TestNodeCommandsAdmitThroughReleasedNodes(t *testing.T) {
 	wiped := c.Nodes[0]
 	c.Endpoints = c.Endpoints[2:]
 	requireNoError(t, errors.Join(c.KillNodes(wiped), os.RemoveAll(wiped.DataDirectory)))
-	c.startProcess(wiped)
+	c.startWithDefaultAdmission(wiped, wiped.DataDirectory)
 	c.waitForLogLine(wiped, "has an empty data directory")
 	c.requireCommandOutput("admitted with lost state", "node", "add", wiped.GetAddress())
 	c.waitForReadiness(wiped, http.StatusOK, "ok")
