@@ -12,6 +12,10 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
+// minVoteTimeout is for a destination whose latency is not yet known. It covers three delays of 800 ms,
+// and leaves time to refuse the payment within a router's default timeout.
+const minVoteTimeout = 3 * time.Second
+
 type attemptState uint8
 
 const (
@@ -221,22 +225,31 @@ func (c *Coordinator[Request]) EndVotedAttempt(id command.AttemptID) (isCongeste
 	return applied.isCongested
 }
 
+// getVoteTimeout returns the time for which running waits for a Prepare in flight.
+func (c *Coordinator[Request]) getVoteTimeout(running *attempt[Request]) time.Duration {
+	var latency time.Duration
+	for index := range running.voters {
+		latency = max(latency, c.node.getDestination(running.voters[index].destination).latency)
+	}
+	return max(minVoteTimeout, c.host.GetSilenceTimeout()+latency)
+}
+
 func (c *Coordinator[Request]) tickAttempts() {
 	if len(c.attemptList) == 0 {
 		return
 	}
 	now, timeout := c.host.GetNow(), c.host.GetSilenceTimeout()
 	c.attemptList = slices.DeleteFunc(c.attemptList, func(running *attempt[Request]) bool {
+		age := now - running.changedAt
 		switch {
-		case now-running.changedAt <= timeout:
-			if running.state == attemptCollecting && running.awaitedCount+running.acceptedCount < len(running.voters) {
-				c.sendPrepares(running)
-			}
-		case running.state == attemptCollecting:
+		case running.state == attemptVoted && age > timeout:
+			c.endAttempt(running) // its votes may be in the log, so only an Inquire, which follows them, may abort
+		case running.state != attemptCollecting:
+		case age > timeout && (running.awaitedCount == 0 || age > c.getVoteTimeout(running)):
 			late := slices.IndexFunc(running.voters, func(asked voter) bool { return asked.state != voterAnswered })
 			c.failAttemptFor(running, &running.voters[late])
-		case running.state == attemptVoted:
-			c.endAttempt(running) // its votes may be in the log, so only an Inquire, which follows them, may abort
+		case running.awaitedCount+running.acceptedCount < len(running.voters):
+			c.sendPrepares(running)
 		}
 		return running.state == attemptEnded
 	})

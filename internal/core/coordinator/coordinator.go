@@ -32,7 +32,7 @@ type Host[Request any] interface {
 	GetLedger() *ledger.State
 	GetSnapshotNumber() uint64
 	GetAppliedIndex() uint64
-	// GetSilenceTimeout returns the time in which a shard that serves answers a step, even after an election.
+	// GetSilenceTimeout returns the time in which a shard that is as fast as this one answers a step, even after an election.
 	GetSilenceTimeout() time.Duration
 	// SubmitVotes routes the encoded write again, with votes. Neither slice is used again.
 	SubmitVotes(request Request, body, votes []byte)
@@ -124,7 +124,8 @@ func (c *Coordinator[Request]) canSend(id quorum.ShardID) bool {
 // sendStep sends a command whose Value is c.node.value.
 func (c *Coordinator[Request]) sendStep(tag Tag, kind command.Kind, key []byte) {
 	tag.Source = c.host.GetShard()
-	c.node.noteSend(tag.Destination, c.host.GetNow())
+	tag.sentAt = c.host.GetNow()
+	c.node.noteSend(tag.Destination, tag.sentAt)
 	step := &c.node.step
 	step.Kind = kind
 	step.Key = key

@@ -156,3 +156,56 @@ func TestSettlementRenewsAnsweredOutcomeOnlyIfItsFinishWasLate(t *testing.T) {
 		}
 	}
 }
+
+// advanceTime ticks every 20 ms for duration.
+func (l *leader) advanceTime(duration time.Duration) {
+	for end := l.now + duration; l.now < end; {
+		l.now += 20 * time.Millisecond
+		l.Tick(1)
+	}
+}
+
+func TestFirstAttemptWaitsForSlowVoter(t *testing.T) {
+	l := startLeader()
+	l.startPayment("shop")
+	l.advanceTime(2400 * time.Millisecond)
+	l.answerStep(0, command.Result{Version: 7})
+	if l.votedCount != 1 || len(l.results) != 0 {
+		t.Fatalf("%d votes are submitted and the results are %+v; expected the votes", l.votedCount, l.results)
+	}
+}
+
+func TestLateAnswerExtendsTimeoutsOfItsDestinationOnly(t *testing.T) {
+	const latency = 4 * time.Second
+	l := startLeader()
+	l.startPayment("shop")
+	l.advanceTime(latency)
+	l.answerStep(0, command.Result{Version: 7})
+	l.answerStep(1, command.Result{}) // the abort
+	l.results = nil
+	l.startPayment("shop")
+	l.startPayment("fees")
+	l.advanceTime(latency)
+	l.startPayment("shop")
+	l.answerStep(2, command.Result{Version: 8})
+	if l.votedCount != 1 || len(l.results) != 1 || l.IsRunning(l.steps[3].ID) || len(l.steps) != 5 {
+		t.Fatalf("%d votes are submitted, the results are %+v and the steps %+v; expected a refusal only for fees", l.votedCount, l.results, l.steps)
+	}
+}
+
+func TestFastAnswersRestoreSilenceTimeout(t *testing.T) {
+	l := startLeader()
+	for index := range 50 {
+		l.startPayment("shop")
+		if index == 0 {
+			l.advanceTime(2 * time.Second)
+		}
+		l.answerStep(index, command.Result{Version: 7})
+	}
+	l.startPayment("shop")
+	l.advanceTime(silenceTimeout + 40*time.Millisecond)
+	l.startPayment("shop")
+	if len(l.results) != 1 || l.results[0].Refusal != command.RefusalDestinationUnavailable {
+		t.Fatalf("the results are %+v, expected one destination_unavailable", l.results)
+	}
+}

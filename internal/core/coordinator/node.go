@@ -21,6 +21,9 @@ const (
 	reservedShareDivisor = 512
 )
 
+// latencyDecayDivisor is the inverse of the weight of an answer that is faster than destination.latency.
+const latencyDecayDivisor = 8
+
 // Sender carries the steps of payments.
 type Sender interface {
 	// SendPaymentStep sends step to the leader of tag.Destination as a client's router would, and does not retain it.
@@ -35,6 +38,7 @@ type Tag struct {
 	ID command.AttemptID
 	// keyHash is that of the posting that an Inquire was sent for.
 	keyHash uint64
+	sentAt  time.Duration
 	purpose purpose
 	// index is that of a voter, or of a decision's Finish.
 	index uint8
@@ -72,6 +76,8 @@ type destination struct {
 	awaitedSince time.Duration
 	// endedAt is the time of the last result.
 	endedAt time.Duration
+	// latency follows the slowest recent answers. It rises at once, also by an answer that its attempt no longer awaits.
+	latency time.Duration
 }
 
 // Node is the state that the coordinators of one node share.
@@ -103,11 +109,11 @@ func (n *Node) drawAttemptID(bootID uint64) command.AttemptID {
 	return command.AttemptID(xxh3.Hash(input[:]))
 }
 
-// isSilent reports that steps are in flight to id, and that none has been answered for timeout.
+// isSilent reports that steps are in flight to id, and that none has been answered for timeout beyond its latency.
 // Such a shard gets no further step. Those in flight are retried by the router, and so find its return.
 func (n *Node) isSilent(id quorum.ShardID, now, timeout time.Duration) bool {
 	state := n.getDestination(id)
-	return state.inFlightCount > 0 && now-state.awaitedSince > timeout
+	return state.inFlightCount > 0 && now-state.awaitedSince > timeout+state.latency
 }
 
 // isFull reports that id can take no further step. quarters is the part of the limits to apply:
@@ -137,6 +143,10 @@ func (n *Node) NoteResult(result *StepResult, now time.Duration) {
 	state.inFlightCount--
 	n.inFlightCount--
 	state.endedAt = now
+	if result.status.IsDefinite() {
+		sample := now - result.sentAt
+		state.latency = max(sample, state.latency-(state.latency-sample)/latencyDecayDivisor)
+	}
 	switch {
 	case result.status == command.StatusUnavailable || result.status == command.StatusUnknown:
 	case state.inFlightCount > 0:
