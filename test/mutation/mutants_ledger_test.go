@@ -172,8 +172,8 @@ func init() {
 		},
 		{
 			name: "next_leader_ignores_decisions", file: "core/coordinator/completion.go",
-			original:    "len(c.completionList) < state.CountDecisions()",
-			replacement: "false",
+			original:    "\tc.adoptDecisions(state)\n",
+			replacement: "",
 			testPackage: "core/engine", testName: "TestNextLeaderFinishesDecision",
 		},
 		{

@@ -2,11 +2,13 @@ package coordinator
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/ledger"
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
 const (
@@ -32,7 +34,7 @@ type waiter[Request any] struct {
 // completion is the leader's state for one decision.
 type completion[Request any] struct {
 	id command.AttemptID
-	// unacknowledged has the Finishes that may not be committed, and inFlight those of them that are sent.
+	// unacknowledged has the Finishes that may not be committed. Each of them is in inFlight, or in Coordinator.unsentFinishes.
 	unacknowledged, inFlight finishSet
 	startedAt                time.Duration
 	// settleIndex is that of the SettleDecisions that names the decision, or 0.
@@ -40,7 +42,9 @@ type completion[Request any] struct {
 	// isReported is true once a caller has received the outcome.
 	isReported  bool
 	isCongested bool
-	waiters     []waiter[Request]
+	// isListed means that Coordinator.completionList has it.
+	isListed bool
+	waiters  []waiter[Request]
 	// timeoutCause is what a waiter gets at its deadline.
 	timeoutCause WaitFailure
 }
@@ -50,9 +54,9 @@ type completion[Request any] struct {
 func (c *Coordinator[Request]) AwaitFinishes(decision *ledger.Decision, request Request, result *command.Result, deadline time.Duration) {
 	awaited := c.completions[decision.ID]
 	if awaited == nil {
-		awaited = c.startCompletion(decision)
-		c.sendFinishes(awaited, decision)
+		awaited = c.startCompletion(decision, true)
 	}
+	c.listCompletion(awaited)
 	awaited.waiters = append(awaited.waiters, waiter[Request]{request, *result, deadline})
 	if awaited.unacknowledged == 0 {
 		c.answerWaiters(awaited)
@@ -61,41 +65,49 @@ func (c *Coordinator[Request]) AwaitFinishes(decision *ledger.Decision, request 
 
 // MarkInheritedDecisions requires that the applied state has every decision of the earlier terms, and none of this one.
 func (c *Coordinator[Request]) MarkInheritedDecisions() {
-	for decision := range c.host.GetLedger().IterateDecisions {
+	state := c.host.GetLedger()
+	// No later entry is an earlier leader's SettleDecisions, which would keep adoptDecisions from noticing a new decision.
+	maps.DeleteFunc(c.completions, func(id command.AttemptID, tracked *completion[Request]) bool {
+		return !tracked.isListed && state.FindDecision(id) == nil
+	})
+	for decision := range state.IterateDecisions {
 		inherited := c.completions[decision.ID]
 		if inherited == nil {
-			inherited = c.startCompletion(decision)
+			inherited = c.startCompletion(decision, false)
 		}
 		inherited.timeoutCause = FailureInheritedTimeout
 	}
 }
 
-func (c *Coordinator[Request]) startCompletion(decision *ledger.Decision) *completion[Request] {
+// startCompletion queues the Finishes of decision. If isAwaited, it sends at once those that no limit defers.
+func (c *Coordinator[Request]) startCompletion(decision *ledger.Decision, isAwaited bool) *completion[Request] {
 	started := &completion[Request]{id: decision.ID, startedAt: c.host.GetNow()}
-	for index := range decision.IterateFinishes {
-		started.unacknowledged |= 1 << index
-	}
 	c.completions[started.id] = started
-	c.completionList = append(c.completionList, started)
+	c.listCompletion(started)
+	for index, finish := range decision.IterateFinishes {
+		started.unacknowledged |= 1 << index
+		destination := c.host.FindShard(command.HashKey(finish.Key))
+		if isAwaited && c.canSend(destination) {
+			c.sendFinish(started, decision, index, &finish, destination)
+		} else {
+			c.unsentFinishes.addFinish(destination, queuedFinish{started.id, index})
+		}
+	}
 	return started
 }
 
-// sendFinishes sends those that are neither acknowledged nor in flight, unless a limit defers them, and returns their number.
-func (c *Coordinator[Request]) sendFinishes(sent *completion[Request], decision *ledger.Decision) (sentCount int) {
-	snapshotNumber, context := c.host.GetSnapshotNumber(), decision.GetContext()
-	for index, finish := range decision.IterateFinishes {
-		if (sent.unacknowledged&^sent.inFlight)&(1<<index) == 0 {
-			continue
-		}
-		destination := c.host.FindShard(command.HashKey(finish.Key))
-		if c.canSend(destination) {
-			sent.inFlight |= 1 << index
-			sentCount++
-			c.node.value = command.AppendFinish(c.node.value[:0], snapshotNumber, &finish.PostingChange, context)
-			c.sendStep(Tag{Destination: destination, ID: sent.id, purpose: purposeFinish, index: uint8(index)}, command.Finish, finish.Key)
-		}
+func (c *Coordinator[Request]) listCompletion(tracked *completion[Request]) {
+	if !tracked.isListed {
+		tracked.isListed = true
+		c.completionList = append(c.completionList, tracked)
 	}
-	return sentCount
+}
+
+func (c *Coordinator[Request]) sendFinish(sent *completion[Request], decision *ledger.Decision, index int, finish *ledger.Finish, destination quorum.ShardID) {
+	sent.inFlight |= 1 << index
+	snapshotNumber, context := c.host.GetSnapshotNumber(), decision.GetContext()
+	c.node.value = command.AppendFinish(c.node.value[:0], snapshotNumber, &finish.PostingChange, context)
+	c.sendStep(Tag{Destination: destination, ID: sent.id, purpose: purposeFinish, index: uint8(index)}, command.Finish, finish.Key)
 }
 
 func (c *Coordinator[Request]) completeFinish(result *StepResult) {
@@ -103,14 +115,20 @@ func (c *Coordinator[Request]) completeFinish(result *StepResult) {
 	if sent == nil {
 		return
 	}
+	// Otherwise an earlier term has sent it, and it is queued or acknowledged.
+	wasInFlight := sent.inFlight&(1<<result.index) != 0
 	sent.inFlight &^= 1 << result.index
 	if result.status != command.StatusOK {
-		return // the next tick sends it again
+		if wasInFlight {
+			c.unsentFinishes.addFinish(result.Destination, queuedFinish{sent.id, int(result.index)})
+		}
+		return
 	}
 	sent.unacknowledged &^= 1 << result.index
 	sent.isCongested = sent.isCongested || result.isCongested
 	if sent.unacknowledged == 0 {
 		c.answerWaiters(sent)
+		c.listCompletion(sent)
 	}
 }
 
@@ -127,6 +145,7 @@ func (c *Coordinator[Request]) answerWaiters(finished *completion[Request]) {
 
 func (c *Coordinator[Request]) tickCompletions() {
 	state := c.host.GetLedger()
+	var finished []*completion[Request]
 	c.completionList = slices.DeleteFunc(c.completionList, func(tracked *completion[Request]) bool {
 		// An earlier leader's entry can settle it too. That leader had every acknowledgement.
 		isSettled := tracked.settleIndex != 0 && tracked.settleIndex <= c.host.GetAppliedIndex() ||
@@ -134,27 +153,16 @@ func (c *Coordinator[Request]) tickCompletions() {
 		if isSettled {
 			c.answerWaiters(tracked)
 			delete(c.completions, tracked.id)
+			return true
 		}
-		return isSettled
-	})
-	if len(c.completionList) < state.CountDecisions() {
-		for decision := range state.IterateDecisions {
-			if c.completions[decision.ID] == nil {
-				c.startCompletion(decision)
-			}
-		}
-	}
-	var finished []*completion[Request]
-	resendBudget := maxResendsPerTick
-	for _, tracked := range c.completionList {
 		c.expireWaiters(tracked)
-		if tracked.unacknowledged != tracked.inFlight && resendBudget > 0 {
-			resendBudget -= c.resendFinishes(tracked, state)
-		}
 		if tracked.unacknowledged == 0 && tracked.settleIndex == 0 {
 			finished = append(finished, tracked)
 		}
-	}
+		tracked.isListed = tracked.unacknowledged == 0 || len(tracked.waiters) > 0
+		return !tracked.isListed
+	})
+	c.adoptDecisions(state)
 	if len(finished) == 0 || len(finished) < minSettledDecisions && c.host.GetNow()-finished[0].startedAt < settlementDelay {
 		return
 	}
@@ -163,11 +171,16 @@ func (c *Coordinator[Request]) tickCompletions() {
 	}
 }
 
-func (c *Coordinator[Request]) resendFinishes(tracked *completion[Request], state *ledger.State) (sentCount int) {
-	if tracked.unacknowledged&^tracked.inFlight == 0 {
-		return 0
+// adoptDecisions starts the completions of the decisions that no caller has awaited, such as those of expired holds.
+func (c *Coordinator[Request]) adoptDecisions(state *ledger.State) {
+	for decision := range state.IterateDecisionsBackward {
+		if len(c.completions) >= state.CountDecisions() {
+			return
+		}
+		if c.completions[decision.ID] == nil {
+			c.startCompletion(decision, false)
+		}
 	}
-	return c.sendFinishes(tracked, state.FindDecision(tracked.id))
 }
 
 func (c *Coordinator[Request]) expireWaiters(tracked *completion[Request]) {

@@ -59,11 +59,13 @@ const (
 type Coordinator[Request any] struct {
 	host Host[Request]
 	node *Node
-	// attemptList and completionList are in the order of their start, so that a run is deterministic. They can have ended elements.
+	// attemptList and completionList make a run deterministic, and can have ended elements. completionList omits a completion
+	// that has no waiter and lacks an acknowledgement, so that the cost of a tick does not grow during another shard's outage.
 	attempts       map[command.AttemptID]*attempt[Request]
 	attemptList    []*attempt[Request]
 	completions    map[command.AttemptID]*completion[Request]
 	completionList []*completion[Request]
+	unsentFinishes finishQueues
 	// snapshotNumber is the highest in the answers so far.
 	snapshotNumber uint64
 	inquiries      inquiries
@@ -78,7 +80,7 @@ func New[Request any](host Host[Request], node *Node) *Coordinator[Request] {
 }
 
 // IsIdle reports that c tracks no attempt and no decision.
-func (c *Coordinator[Request]) IsIdle() bool { return len(c.attemptList)+len(c.completionList) == 0 }
+func (c *Coordinator[Request]) IsIdle() bool { return len(c.attemptList)+len(c.completions) == 0 }
 
 // CompleteStep takes the result of a step. One from an earlier term is as good as any, since a committed answer never changes.
 func (c *Coordinator[Request]) CompleteStep(result *StepResult) {
@@ -98,6 +100,7 @@ func (c *Coordinator[Request]) CompleteStep(result *StepResult) {
 func (c *Coordinator[Request]) Tick(nextVersion uint64) {
 	c.tickAttempts()
 	c.tickCompletions()
+	c.sendQueuedFinishes()
 	c.tickInquiries(nextVersion)
 }
 

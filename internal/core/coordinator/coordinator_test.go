@@ -32,6 +32,8 @@ type leader struct {
 	votedCount int
 	// settled has the elements of all proposed entries.
 	settled []command.SettledDecision
+	// routedCount counts the calls of FindShard.
+	routedCount int
 }
 
 func startLeader() *leader {
@@ -44,6 +46,7 @@ func startLeader() *leader {
 func (l *leader) GetNow() time.Duration    { return l.now }
 func (l *leader) GetShard() quorum.ShardID { return 1 }
 func (l *leader) FindShard(keyHash uint64) quorum.ShardID {
+	l.routedCount++
 	return command.FindDataShard(keyHash, 4096)
 }
 func (l *leader) GetLedger() *ledger.State                { return l.ledger }

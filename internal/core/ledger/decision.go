@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/base/hashindex"
@@ -23,6 +24,8 @@ type Decision struct {
 	First outcome.First
 	// data is a command.PaymentContext with its length, and then a run of a key with its length and a command.PostingChange.
 	data []byte
+	// closesHeldPosting follows from data. Such a decision has replaced a hold, and its further payers need not have voted.
+	closesHeldPosting bool
 }
 
 // GetContext returns the encoded command.PaymentContext.
@@ -72,7 +75,11 @@ func readDecision(reader *codec.Reader) Decision {
 		ID: command.AttemptID(reader.Uint64()), Identity: outcome.ReadIdentity(reader), RequestMs: reader.Varint(),
 		First: outcome.ReadFirst(reader), data: reader.Bytes(),
 	}
-	if d.visitFinishes(func(int, Finish) bool { return true }) != nil {
+	err := d.visitFinishes(func(_ int, finish Finish) bool {
+		d.closesHeldPosting = d.closesHeldPosting || finish.Step.ClosesHold()
+		return true
+	})
+	if err != nil {
 		reader.Fail()
 	}
 	return d
@@ -82,6 +89,8 @@ type decisionTable struct {
 	pool[Decision]
 	byID, byIdentity hashindex.Index[slot[Decision]]
 	dataBytes        int64
+	// closingCount counts the decisions with closesHeldPosting.
+	closingCount int
 }
 
 func (t *decisionTable) findSlot(id command.AttemptID) *slot[Decision] {
@@ -97,6 +106,9 @@ func (t *decisionTable) addDecision(added *Decision) {
 	t.byID.Add(uint64(added.ID), stored)
 	t.byIdentity.Add(added.Identity.Hash, stored)
 	t.dataBytes += int64(len(data))
+	if added.closesHeldPosting {
+		t.closingCount++
+	}
 }
 
 func (t *decisionTable) removeDecision(stored *slot[Decision]) {
@@ -104,6 +116,9 @@ func (t *decisionTable) removeDecision(stored *slot[Decision]) {
 	t.byID.Remove(uint64(removed.ID), stored)
 	t.byIdentity.Remove(removed.Identity.Hash, stored)
 	t.dataBytes -= int64(len(removed.data))
+	if removed.closesHeldPosting {
+		t.closingCount--
+	}
 	removed.data = trimBuffer(removed.data)
 	t.freeSlot(stored)
 }
@@ -121,9 +136,19 @@ func (s *State) FindDecisionOf(id outcome.Identity) *Decision {
 // IterateDecisions yields all decisions. Each is valid until the next entry is applied.
 func (s *State) IterateDecisions(yield func(*Decision) bool) { s.decisions.iterateItems(yield) }
 
+// IterateDecisionsBackward is IterateDecisions in the reverse order, in which the latest ones mostly come first.
+func (s *State) IterateDecisionsBackward(yield func(*Decision) bool) {
+	for _, used := range slices.Backward(s.decisions.slots[:s.decisions.count]) {
+		if !yield(&used.item) {
+			return
+		}
+	}
+}
+
 // AdmitDecision reports whether an attempt may add a decision, and otherwise sets *result.
+// Holds close while a further payer's shard is down, so counting their decisions would let that shard block all others.
 func (s *State) AdmitDecision(result *command.Result) bool {
-	if s.CountDecisions() >= MaxDecisions {
+	if s.CountDecisions()-s.decisions.closingCount >= MaxDecisions {
 		refuseAtLimit(result)
 		return false
 	}
@@ -169,6 +194,7 @@ func (s *State) AddDecision(decision Decision, plan *Plan, tally *Tally, closing
 			change.AttemptID = openingID
 			change.Version = held.Uvarint()
 			change.Step = closing.Step
+			decision.closesHeldPosting = true
 			data = change.AppendTo(codec.AppendBytes(data, party.Key))
 			change = command.PostingChange{Step: command.FinishAbort} // for the posting that has checked its rules
 		} else if plan.phase == PhaseOpening {

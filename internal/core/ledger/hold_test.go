@@ -7,6 +7,7 @@ import (
 
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/ledger"
 	"bunting.example/wqkv/internal/testsupport/kvtest"
 )
 
@@ -211,4 +212,27 @@ func TestRejectedCaptureNamesFirstLegOfKeyAlsoWithAmountZero(t *testing.T) {
 	if result.GetFailedLegIndex() != 0 {
 		t.Fatalf("failed_leg_index is %d, expected 0", result.GetFailedLegIndex())
 	}
+}
+
+func TestUnfinishedClosingsOfHoldsBlockNoPayment(t *testing.T) {
+	c := startCluster(t)
+	for _, payer := range []string{"alice", "bob"} {
+		c.UpdateAccount(payer, command.RuleChanges{MinBalance: new(int64(-ledger.MaxDecisions))})
+	}
+	buildSmallHold := func(index int) command.Command {
+		return kvtest.BuildPayment(fmt.Sprint(index), 1000, leg("alice", "shop", 1), leg("bob", "shop", 1))
+	}
+	for index := range ledger.MaxDecisions {
+		c.ExpectOutcome(collectVotes(t, c, buildSmallHold(index), false), "applied")
+	}
+	c.FinishDecisions(false)
+	for index := range ledger.MaxDecisions {
+		c.ExpectOutcome(kvtest.DeriveCommand(command.Void, buildSmallHold(index), 0), "applied")
+	}
+	for _, idempotencyKey := range []string{"before the reload", "after the reload"} {
+		c.ExpectOutcome(collectVotes(t, c, kvtest.BuildPayment(idempotencyKey, 0, leg("alice", "fees", 1)), false), "applied")
+		reloadShards(c)
+	}
+	c.FinishDecisions(false)
+	c.ExpectValues("alice", "98", "bob", "100", "fees", "2")
 }

@@ -26,8 +26,8 @@ import (
 )
 
 const (
-	// MaxPendingPostings and MaxDecisions bound the payments in progress of one shard. The closing of a hold
-	// without a Capture passes the second limit, since it replaces that hold.
+	// MaxPendingPostings and MaxDecisions bound the payments in progress of one shard. The second does not
+	// count the closing of a hold with further payers, since it replaces that hold.
 	MaxPendingPostings = 64 << 10
 	MaxDecisions       = 64 << 10
 	// itemDataBytes is about the encoded size of a posting or a decision without its data, and itemOverheadBytes its further memory.

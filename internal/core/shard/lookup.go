@@ -74,7 +74,7 @@ func (s *Shard) markInheritedPayments(store *kv.Store) {
 	for unsettled := range store.GetPayments().IterateTransfers {
 		s.findOrStartDelivery(unsettled).isInherited = true
 	}
-	if s.getLedger().CountDecisions() > 0 {
+	if s.getLedger().CountDecisions() > 0 || !s.isCoordinatorIdle() {
 		s.getCoordinator().MarkInheritedDecisions()
 	}
 }
