@@ -12,7 +12,7 @@ import (
 )
 
 // maxStepDelay exceeds the time after which an attempt ends and its postings are aborted.
-const maxStepDelay = 1500 * millisecond
+const maxStepDelay = 3500 * millisecond
 
 // delayedPercents is highest for the step that only follows another delay.
 var delayedPercents = map[command.Kind]int{command.Prepare: 3, command.Finish: 12, command.Inquire: 60}
