@@ -4,6 +4,7 @@ import "cmp"
 
 func init() {
 	const attempt, completion = "core/coordinator/attempt.go", "core/coordinator/completion.go"
+	const contention = "core/coordinator/contention.go"
 	for _, added := range []mutant{
 		{
 			name: "votes_time_out_by_own_latency", file: attempt, testName: "TestFirstAttemptWaitsForSlowVoter",
@@ -25,6 +26,24 @@ func init() {
 		{
 			name: "settled_completion_hides_new_decision", file: completion, testName: "TestSettlementOfEarlierLeaderHidesNoNewDecision",
 			original: "!tracked.isListed && state.FindDecision(id) == nil", replacement: "false",
+		},
+		{
+			name: "crossed_payments_both_give_up", file: contention,
+			original: "return hasLowerKey && now", replacement: "return hasLowerKey && false && now",
+			testPackage: "core/engine", testName: "TestOneOfTwoPaymentsWithCrossedReservationsApplies",
+		},
+		{
+			name: "wait_for_reservation_never_ends", file: contention, testName: "TestWaitForLastingReservationEnds",
+			original: " && now <= blocked.waitDeadline", replacement: "",
+		},
+		{
+			name: "contended_key_is_asked_with_higher_keys", file: attempt, testName: "TestContendedKeyIsAskedBeforeHigherKeys",
+			original: "asked.keyHash > maxHash", replacement: "maxHash == 0",
+		},
+		{
+			name: "retried_commit_point_aborts_its_postings", file: "core/shard/payments.go",
+			original: "paymentCaller{applied, kind}) {\n\t\t\treturn\n", replacement: "paymentCaller{applied, kind}) {\n\t\t\ts.getCoordinator().EndVotedAttempt(getAttemptID(&write))\n\t\t\treturn\n",
+			testPackage: "core/engine", testName: "TestOneOfTwoPaymentsWithCrossedReservationsApplies",
 		},
 	} {
 		added.testPackage = cmp.Or(added.testPackage, "core/coordinator")

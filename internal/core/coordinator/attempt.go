@@ -19,7 +19,7 @@ const minVoteTimeout = 3 * time.Second
 type attemptState uint8
 
 const (
-	// attemptCollecting has the caller, and waits for the voters.
+	// attemptCollecting has the caller, and waits for the voters or a reservation. Its votes are in no unapplied entry.
 	attemptCollecting attemptState = iota
 	// attemptVoted has passed the caller to the shard with the votes, which may be in the log.
 	attemptVoted
@@ -30,7 +30,7 @@ const (
 type voterState uint8
 
 const (
-	// voterUnasked has no Prepare in flight, because an overloaded node has refused the last.
+	// voterUnasked has no Prepare in flight, because an overloaded node or a reservation has refused the last, or a contended key comes first.
 	voterUnasked voterState = iota
 	voterAsked
 	voterAnswered
@@ -38,10 +38,13 @@ const (
 
 type voter struct {
 	key         []byte
+	keyHash     uint64
 	prepare     command.PrepareArguments
 	destination quorum.ShardID
 	legIndex    uint8
 	state       voterState
+	// isContended means that the voters with higher hashes wait for its acceptance.
+	isContended bool
 	// acceptance has version 0 unless the key has a posting.
 	acceptance command.Acceptance
 }
@@ -50,38 +53,44 @@ type attempt[Request any] struct {
 	id      command.AttemptID
 	state   attemptState
 	request Request
-	// body is the encoded write, until the state changes.
-	body   []byte
-	voters []voter
+	// body is the encoded write, until the attempt ends.
+	body         []byte
+	firstKeyHash uint64
+	voters       []voter
 	// awaitedCount counts the Prepares in flight, and acceptedCount the voters that have accepted.
 	awaitedCount, acceptedCount int
-	// changedAt is the time of the last change of state.
-	changedAt   time.Duration
-	isCongested bool
+	// changedAt is the time of the last change of state, or of the last answer that has caused further Prepares.
+	startedAt, changedAt time.Duration
+	// waitDeadline is 0 until the attempt meets a reservation.
+	waitDeadline time.Duration
+	isCongested  bool
 }
 
 // StartAttempt sends the Prepares of plan, or refuses request. body is its encoded write, which the attempt keeps.
 // bootID identifies this process.
 func (c *Coordinator[Request]) StartAttempt(request Request, body []byte, plan *ledger.Plan, bootID uint64) {
 	now, parties := c.host.GetNow(), plan.GetParties()
-	started := &attempt[Request]{id: c.node.drawAttemptID(bootID), request: request, body: body, changedAt: now}
+	started := &attempt[Request]{id: c.node.drawAttemptID(bootID), request: request, body: body, startedAt: now, changedAt: now}
 	started.voters = make([]voter, 0, len(parties)-1)
 	keys := make([]byte, 0, len(body))
-	timeout, coordinatorHash := c.host.GetSilenceTimeout(), command.HashKey(parties[0].Key)
+	started.firstKeyHash = command.HashKey(parties[0].Key)
+	timeout := c.host.GetSilenceTimeout()
 	for index := range parties {
 		if !plan.IsVoter(index) {
 			continue
 		}
 		party := &parties[index]
 		keys = append(keys, party.Key...)
-		added := voter{key: keys[len(keys)-len(party.Key):], destination: c.host.FindShard(command.HashKey(party.Key)), legIndex: party.GetFirstLegIndex()}
+		added := voter{key: keys[len(keys)-len(party.Key):], keyHash: command.HashKey(party.Key), legIndex: party.GetFirstLegIndex()}
+		added.destination = c.host.FindShard(added.keyHash)
+		added.isContended = c.node.contended.hasKey(added.keyHash, now)
 		if c.node.isSilent(added.destination, now, timeout) || c.node.isFull(added.destination, 3) {
 			c.failAttemptFor(started, &added)
 			return
 		}
 		added.prepare = plan.BuildPrepare(index)
 		added.prepare.AttemptID = started.id
-		added.prepare.CoordinatorHash = coordinatorHash
+		added.prepare.CoordinatorHash = started.firstKeyHash
 		started.voters = append(started.voters, added)
 	}
 	c.attempts[started.id] = started
@@ -90,9 +99,10 @@ func (c *Coordinator[Request]) StartAttempt(request Request, body []byte, plan *
 }
 
 func (c *Coordinator[Request]) sendPrepares(running *attempt[Request]) {
+	maxHash := running.getMaxAskedHash()
 	for index := range running.voters {
 		asked := &running.voters[index]
-		if asked.state != voterUnasked || !c.canSend(asked.destination) {
+		if asked.state != voterUnasked || asked.keyHash > maxHash || !c.canSend(asked.destination) {
 			continue
 		}
 		asked.state = voterAsked
@@ -129,11 +139,12 @@ func (c *Coordinator[Request]) completePrepare(result *StepResult) {
 		running.acceptedCount++
 		if running.acceptedCount == len(running.voters) {
 			c.submitVotes(running, command.Votes{})
+		} else if answered.isContended {
+			running.changedAt = c.host.GetNow()
+			c.sendPrepares(running)
 		}
 	case result.status == command.StatusRejected && result.reason == command.ReasonReserved:
-		var refusal command.Result
-		ledger.RefuseReserved(&refusal)
-		c.failAttempt(running, refusal.Status, refusal.Refusal, refusal.Message)
+		c.handleReservedVoter(running, answered)
 	case result.status == command.StatusRejected:
 		c.submitVotes(running, command.Votes{Rejection: result.reason, RejectedLegIndex: answered.legIndex})
 	case result.refusal == command.RefusalOverload || result.refusal == command.RefusalQueueFull:
@@ -143,6 +154,19 @@ func (c *Coordinator[Request]) completePrepare(result *StepResult) {
 	default:
 		c.failAfterError(running, answered, result)
 	}
+}
+
+// handleReservedVoter lets the next tick ask reserved again, or fails the attempt.
+func (c *Coordinator[Request]) handleReservedVoter(running *attempt[Request], reserved *voter) {
+	if c.awaitReservation(running, reserved.keyHash) {
+		reserved.state = voterUnasked
+		reserved.isContended = true
+		running.changedAt = c.host.GetNow()
+		return
+	}
+	var refusal command.Result
+	ledger.RefuseReserved(&refusal)
+	c.failAttempt(running, refusal.Status, refusal.Refusal, refusal.Message)
 }
 
 func (c *Coordinator[Request]) submitVotes(voted *attempt[Request], votes command.Votes) {
@@ -155,9 +179,7 @@ func (c *Coordinator[Request]) submitVotes(voted *attempt[Request], votes comman
 	}
 	voted.state = attemptVoted
 	voted.changedAt = c.host.GetNow()
-	body := voted.body
-	voted.body = nil
-	c.host.SubmitVotes(voted.request, body, votes.AppendTo(make([]byte, 0, 16+12*len(acceptances)), acceptances))
+	c.host.SubmitVotes(voted.request, voted.body, votes.AppendTo(make([]byte, 0, 16+12*len(acceptances)), acceptances))
 }
 
 // failAfterError passes on only the statuses that say nothing of the payment's own request.
@@ -179,10 +201,9 @@ func (c *Coordinator[Request]) failAttemptFor(failed *attempt[Request], late *vo
 	c.failAttempt(failed, status, refusal, fmt.Sprintf("shard %d, which has a key of leg %d, %s, so this attempt moved no money", late.destination, late.legIndex, fault))
 }
 
-// failAttempt requires that the votes were not submitted, so that the refusal is true.
+// failAttempt requires the state attemptCollecting, so that the refusal is true.
 func (c *Coordinator[Request]) failAttempt(failed *attempt[Request], status command.Status, refusal command.Refusal, message string) {
 	c.host.Respond(failed.request, &command.Result{Status: status, Refusal: refusal, Message: message, IsCongested: failed.isCongested})
-	failed.body = nil
 	c.abortAttempt(failed)
 }
 
@@ -201,6 +222,7 @@ func (c *Coordinator[Request]) abortPosting(aborted *attempt[Request], asked *vo
 
 func (c *Coordinator[Request]) endAttempt(ended *attempt[Request]) {
 	ended.state = attemptEnded
+	ended.body = nil
 	c.forgetAnswered(ended)
 }
 
@@ -211,7 +233,7 @@ func (c *Coordinator[Request]) forgetAnswered(ended *attempt[Request]) {
 }
 
 // EndVotedAttempt follows the entry with the votes of id, and returns whether a voter asked its senders to send less.
-// If that entry has left no decision, no other can, since a caller has only one entry with these votes.
+// If that entry has left no decision, no other can, since a caller has only one unapplied entry with these votes.
 func (c *Coordinator[Request]) EndVotedAttempt(id command.AttemptID) (isCongested bool) {
 	applied := c.attempts[id]
 	switch {
@@ -239,18 +261,25 @@ func (c *Coordinator[Request]) tickAttempts() {
 		return
 	}
 	now, timeout := c.host.GetNow(), c.host.GetSilenceTimeout()
+	var retried []*attempt[Request]
 	c.attemptList = slices.DeleteFunc(c.attemptList, func(running *attempt[Request]) bool {
 		age := now - running.changedAt
 		switch {
 		case running.state == attemptVoted && age > timeout:
 			c.endAttempt(running) // its votes may be in the log, so only an Inquire, which follows them, may abort
 		case running.state != attemptCollecting:
+		case running.acceptedCount == len(running.voters):
+			retried = append(retried, running)
 		case age > timeout && (running.awaitedCount == 0 || age > c.getVoteTimeout(running)):
-			late := slices.IndexFunc(running.voters, func(asked voter) bool { return asked.state != voterAnswered })
+			maxHash := running.getMaxAskedHash()
+			late := slices.IndexFunc(running.voters, func(asked voter) bool { return asked.state != voterAnswered && asked.keyHash <= maxHash })
 			c.failAttemptFor(running, &running.voters[late])
 		case running.awaitedCount+running.acceptedCount < len(running.voters):
 			c.sendPrepares(running)
 		}
 		return running.state == attemptEnded
 	})
+	for _, accepted := range retried {
+		c.submitVotes(accepted, command.Votes{})
+	}
 }

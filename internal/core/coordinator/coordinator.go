@@ -21,7 +21,7 @@ import (
 const maxResendsPerTick = 256
 
 // Host is the shard that a Coordinator leads. Request is its handle of a caller, which gets exactly one
-// call of SubmitVotes, Respond or FailWaiter.
+// call of SubmitVotes, Respond or FailWaiter each time that the Coordinator takes it.
 type Host[Request any] interface {
 	Sender
 	GetNow() time.Duration
@@ -34,7 +34,7 @@ type Host[Request any] interface {
 	GetAppliedIndex() uint64
 	// GetSilenceTimeout returns the time in which a shard that is as fast as this one answers a step, even after an election.
 	GetSilenceTimeout() time.Duration
-	// SubmitVotes routes the encoded write again, with votes. Neither slice is used again.
+	// SubmitVotes routes the encoded write again, with votes. It neither retains nor modifies body.
 	SubmitVotes(request Request, body, votes []byte)
 	// ProposeEntry returns the index of entry, or 0 if the leader cannot log it now.
 	ProposeEntry(entry *command.Command) uint64

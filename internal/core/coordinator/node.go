@@ -88,6 +88,7 @@ type Node struct {
 	destinations  []destination
 	inFlightCount int
 	attemptCount  uint64
+	contended     contendedKeys
 	// step and value live here because they would otherwise escape to the heap.
 	step  command.Command
 	value []byte

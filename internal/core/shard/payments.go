@@ -155,6 +155,9 @@ func (s *Shard) respondAfterFinishes(applied request, payload []byte) {
 	write, result := s.decodeWrite(payload), s.env.result
 	var decision *ledger.Decision
 	if len(write.Votes) > 0 {
+		if result.Refusal == command.RefusalBalanceReserved && s.getCoordinator().RetryCommitPoint(getAttemptID(&write), paymentCaller{applied, kind}) {
+			return
+		}
 		result.IsCongested = s.getCoordinator().EndVotedAttempt(getAttemptID(&write))
 		decision = s.getLedger().FindDecision(getAttemptID(&write))
 	}
