@@ -43,6 +43,8 @@ type CreateAccountRequest struct {
 	// ExpectedVersion is 0 for a key that must not exist, and gets the balance 0.
 	// Otherwise the plain key with this version becomes the account, and keeps its balance.
 	ExpectedVersion uint64
+	// Convert, in place of ExpectedVersion, converts the plain key at any version. A missing key is rejected with [ReasonNotFound].
+	Convert bool
 	// RequestID, IdempotencyKey and FirstSentAt are as in [PutRequest].
 	RequestID      RequestID
 	IdempotencyKey string
@@ -62,7 +64,7 @@ type UpdateAccountRequest struct {
 }
 
 func (r *CreateAccountRequest) prepareWrite() preparedWrite {
-	arguments := command.CreateAccountArguments{Asset: r.Asset, Rules: command.RuleChanges(r.Rules), ExpectedVersion: r.ExpectedVersion}
+	arguments := command.CreateAccountArguments{Asset: r.Asset, Rules: command.RuleChanges(r.Rules), ExpectedVersion: r.ExpectedVersion, Convert: r.Convert}
 	write := preparedWrite{Command: arguments.BuildCommand([]byte(r.Key))}
 	write.setIdentity(r.RequestID, r.IdempotencyKey, r.FirstSentAt)
 	return write

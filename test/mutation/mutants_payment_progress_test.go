@@ -45,6 +45,11 @@ func init() {
 			original: "paymentCaller{applied, kind}) {\n\t\t\treturn\n", replacement: "paymentCaller{applied, kind}) {\n\t\t\ts.getCoordinator().EndVotedAttempt(getAttemptID(&write))\n\t\t\treturn\n",
 			testPackage: "core/engine", testName: "TestOneOfTwoPaymentsWithCrossedReservationsApplies",
 		},
+		{
+			name: "converting_key_stays_on_links", file: "core/shard/payments.go",
+			original: " || s.isConverting(keyHash)", replacement: "",
+			testPackage: "core/engine", testName: "TestRefusedConversionMovesPaymentsOffLinks",
+		},
 	} {
 		added.testPackage = cmp.Or(added.testPackage, "core/coordinator")
 		mutants = append(mutants, added)

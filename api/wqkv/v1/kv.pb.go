@@ -2160,7 +2160,9 @@ type CreateAccountRequest struct {
 	// 1 to 255 bytes, scoped to key, in place of request_id. It names one write, by default for good.
 	IdempotencyKey string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// With idempotency_key: the time of the first send, which every resend repeats.
-	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	FirstSentAt *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	// In place of expected_version: the plain key becomes the account at whatever version it has.
+	Convert       bool `protobuf:"varint,8,opt,name=convert,proto3" json:"convert,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2244,10 +2246,17 @@ func (x *CreateAccountRequest) GetFirstSentAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *CreateAccountRequest) GetConvert() bool {
+	if x != nil {
+		return x.Convert
+	}
+	return false
+}
+
 type CreateAccountResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
-	// If not applied: is_account, version_mismatch, not_a_number, overflow, not_empty or canceled.
+	// If not applied: is_account, version_mismatch, not_found, not_a_number, overflow, not_empty or canceled.
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Set if applied.
 	RulesVersion uint64 `protobuf:"varint,3,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
@@ -3962,7 +3971,7 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\f_max_balanceB\x11\n" +
 	"\x0f_debits_blockedB\x12\n" +
 	"\x10_credits_blockedB\t\n" +
-	"\a_closed\"\x9e\x02\n" +
+	"\a_closed\"\xb8\x02\n" +
 	"\x14CreateAccountRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12+\n" +
@@ -3971,7 +3980,8 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12'\n" +
 	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\x12>\n" +
-	"\rfirst_sent_at\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\"\x88\x01\n" +
+	"\rfirst_sent_at\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12\x18\n" +
+	"\aconvert\x18\b \x01(\bR\aconvert\"\x88\x01\n" +
 	"\x15CreateAccountResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12#\n" +

@@ -104,11 +104,16 @@ type CreateAccountArguments struct {
 	Rules RuleChanges
 	// ExpectedVersion is that of the plain balance to convert, or 0 for a missing key.
 	ExpectedVersion uint64
+	// Convert replaces ExpectedVersion, and converts a plain balance at any version. Its byte is absent if it is false.
+	Convert bool
 }
 
 // BuildCommand returns the command that carries a, without an identity.
 func (a CreateAccountArguments) BuildCommand(key []byte) Command {
 	value := binary.AppendUvarint(a.Rules.appendTo(codec.AppendBytes(nil, a.Asset)), a.ExpectedVersion)
+	if a.Convert {
+		value = codec.AppendBool(value, true)
+	}
 	return Command{Kind: CreateAccount, Key: key, Value: value}
 }
 
@@ -120,6 +125,9 @@ func (c *Command) GetCreateAccount() CreateAccountArguments {
 func decodeCreateAccount(value []byte) (CreateAccountArguments, error) {
 	reader := codec.NewReader(value)
 	arguments := CreateAccountArguments{Asset: string(reader.Bytes()), Rules: readRuleChanges(&reader), ExpectedVersion: reader.Uvarint()}
+	if reader.Len() > 0 {
+		arguments.Convert = reader.Bool()
+	}
 	return arguments, reader.Finish()
 }
 
@@ -130,6 +138,9 @@ func validateCreateAccount(value []byte, _ int) error {
 	}
 	if err := ValidateAsset(arguments.Asset); err != nil {
 		return err
+	}
+	if arguments.Convert && arguments.ExpectedVersion != 0 {
+		return fmt.Errorf("convert is true and expected_version is %d; expected at most one of them", arguments.ExpectedVersion)
 	}
 	return arguments.Rules.ApplyTo(InitialRules).CheckBounds()
 }

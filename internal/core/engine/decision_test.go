@@ -285,3 +285,29 @@ func TestEachStepCarriesSnapshotNumber(t *testing.T) {
 	finish.complete(c.deliverStep(destinationLeader, finish))
 	c.expectSavepoint(1, sourceShard, 3, c.from, "70", 1)
 }
+
+func TestRefusedConversionMovesPaymentsOffLinks(t *testing.T) {
+	t.Parallel()
+	c := startPaymentClusterAt(t, protocol.Latest)
+	c.setSetting("default_asset", "USD", allNodes...)
+	hold := c.buildPayment(command.Transfer, "hold")
+	hold.Transfer.HoldTimeoutMs = time.Hour.Milliseconds()
+	c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK)
+	c.submitByKey(1, c.buildPayment(command.Transfer, "link"))
+	credit := c.takeCredit()
+	convert := command.CreateAccountArguments{Asset: "USD", Convert: true}.BuildCommand(c.from)
+	convert.RequestID = c.BuildWrite(command.CreateAccount).RequestID
+	c.ExpectStatus(c.submitByKey(1, convert), command.StatusUnavailable)
+
+	// These two are committed, and unfinished, when the conversion is retried.
+	transfer := c.submitByKey(1, c.buildPayment(command.Transfer, "a"))
+	capture := c.submitByKey(1, c.buildPayment(command.Capture, "hold"))
+	c.passStep(command.Prepare, destinationLeader)
+	c.passStep(command.Prepare, destinationLeader)
+	credit.complete(c.deliverCredit(credit))
+	c.waitForSettlement(1)
+	c.ExpectStatus(c.submitByKey(1, convert), command.StatusOK)
+	c.expectCompletion(1, "10", "190")
+	c.ExpectStatus(transfer, command.StatusOK)
+	c.ExpectStatus(capture, command.StatusOK)
+}

@@ -29,7 +29,9 @@ func (s *State) ApplyCreateAccount(request *command.Command, keyHash, version ui
 		return
 	case location.IsAccount():
 		result.Reason = command.ReasonIsAccount
-	case arguments.ExpectedVersion != location.GetVersion():
+	case arguments.Convert && !location.Exists():
+		result.Reason = command.ReasonNotFound
+	case !arguments.Convert && arguments.ExpectedVersion != location.GetVersion():
 		result.Reason = command.ReasonVersionMismatch
 	case balanceReason != command.ReasonNone:
 		result.Reason = balanceReason

@@ -126,3 +126,18 @@ func TestCanceledUpdateReportsNoRulesVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestConvertTakesPlainKeyAtAnyVersion(t *testing.T) {
+	c := startCluster(t)
+	buildConversion := func(idempotencyKey, key string) command.Command {
+		return kvtest.WithKey(idempotencyKey, command.CreateAccountArguments{Asset: "USD", Convert: true}.BuildCommand([]byte(key)))
+	}
+	c.ExpectPayment(kvtest.BuildPayment("credit", 0, leg("alice", "plain", 5)), "applied")
+	c.ExpectOutcome(buildConversion("a", "plain"), "applied")
+	c.ExpectOutcome(buildConversion("a", "plain"), "applied")
+	expectAmounts(t, c, "plain", [5]int64{105})
+	c.ExpectOutcome(buildConversion("b", "plain"), "is_account")
+	c.ExpectOutcome(buildConversion("c", "missing"), "not_found")
+	c.PutValue("text", "a")
+	c.ExpectOutcome(buildConversion("d", "text"), "not_a_number")
+}

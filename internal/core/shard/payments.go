@@ -22,6 +22,7 @@ type paymentLeader struct {
 	isDefaultAssetLogged bool
 	// areInheritedMarked means that this leader has applied its first entry; see markInheritedPayments.
 	areInheritedMarked bool
+	conversions        conversions
 }
 
 // paymentCaller is a request that waits for other shards.
@@ -87,7 +88,7 @@ func (s *Shard) proposeDefaultAsset() {
 // needsDecision reports whether write is a Transfer or a Capture that no link may carry, by the applied state.
 func (s *Shard) needsDecision(write *command.Command, keyHash uint64) bool {
 	return (write.Kind == command.Transfer || write.Kind == command.Capture) &&
-		(len(write.Votes) > 0 || !s.machine.getPayments().UsesLink(write, keyHash))
+		(len(write.Votes) > 0 || s.isConverting(keyHash) || !s.machine.getPayments().UsesLink(write, keyHash))
 }
 
 // routeToDecision proposes write, whose encoding is body, unless it first needs votes.
@@ -143,6 +144,9 @@ func (s *Shard) answerRunningAttempt(admitted request, body []byte) bool {
 
 // respondAfterFinishes answers the applied entry payload with env.result, once all keys of its payment show that.
 func (s *Shard) respondAfterFinishes(applied request, payload []byte) {
+	if s.env.result.Refusal == command.RefusalBalanceReserved && command.PeekKind(payload) == command.CreateAccount {
+		s.noteRefusedConversion(applied.keyHash)
+	}
 	if s.isCoordinatorIdle() && s.getLedger().CountDecisions() == 0 {
 		s.respond(applied)
 		return

@@ -20,7 +20,7 @@ func parseRules(rules *wqkvv1.AccountRules) command.RuleChanges {
 }
 
 func buildCreateAccountCommand(request *wqkvv1.CreateAccountRequest) (command.Command, error) {
-	arguments := command.CreateAccountArguments{Asset: request.Asset, Rules: parseRules(request.Rules), ExpectedVersion: request.ExpectedVersion}
+	arguments := command.CreateAccountArguments{Asset: request.Asset, Rules: parseRules(request.Rules), ExpectedVersion: request.ExpectedVersion, Convert: request.Convert}
 	return completeWrite(arguments.BuildCommand([]byte(request.Key)), request)
 }
 

@@ -150,6 +150,12 @@ func (c *cluster) startKeyWrite(target *ledgerKey) {
 	case isPlain && c.drawPercent(10):
 		target.asset = pick(c.random, defaultAsset, defaultAsset, otherAsset)
 		write = target.buildCreateAccount(target.version)
+		if c.drawPercent(50) {
+			arguments := write.GetCreateAccount()
+			arguments.ExpectedVersion = 0
+			arguments.Convert = true
+			write = arguments.BuildCommand(nil)
+		}
 	case isPlain && !target.isAccount || target.isAccount && c.drawPercent(10):
 		add := command.Command{Kind: command.Add, Add: command.AddArguments{Delta: -c.random.Int64N(8), MaxBalance: command.NoMaxBalance}}
 		remove := command.Command{Kind: command.Delete, Condition: command.Condition{Overwrite: true}}

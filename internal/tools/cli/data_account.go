@@ -55,11 +55,11 @@ func newAccountCreateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "create KEY",
 		Short: "Create an account, or convert a plain key",
-		Long: "Create an account with the balance 0. With --expected-version, an existing plain key becomes the account, and keeps\n" +
+		Long: "Create an account with the balance 0. With --convert or --expected-version, a plain key becomes the account, and keeps\n" +
 			"its balance. Only payments change an account's balance, and it is never deleted. The exit code is 3 if it is rejected.",
 		Example: `  wqkv account create alice --asset USD
   wqkv account create bank/usd --asset USD --min-balance -1000000000
-  wqkv account create account/1 --asset USD --expected-version 12`,
+  wqkv account create account/1 --asset USD --convert`,
 		Args: expectArguments("KEY"),
 	}
 	flags := addWriteFlags(command)
@@ -67,6 +67,7 @@ func newAccountCreateCommand() *cobra.Command {
 	command.Flags().StringVar(&request.Asset, "asset", "", "`name` of what the account holds, such as USD; it never changes (required)")
 	cobra.CheckErr(command.MarkFlagRequired("asset"))
 	command.Flags().Var(decimalValue[uint64]{&request.ExpectedVersion}, "expected-version", "convert the plain key that has this version")
+	command.Flags().BoolVar(&request.Convert, "convert", false, "convert the plain key at any version")
 	addRuleFlags(command, &request.Rules)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		request.Key = arguments[0]

@@ -14,6 +14,12 @@ func TestAccountCommands(t *testing.T) {
 	requireSubstring(t, runCommand(t, exitRejected, "account", "get", "missing").stderr, "not_found")
 	requireSubstring(t, runCommand(t, exitUsage, "transfer", "bank", "fees", "1", "bank").stderr, "expected FROM TO AMOUNT [FROM TO AMOUNT]...")
 
+	runCommand(t, exitSuccess, "put", "plain", "5")
+	convert := []string{"account", "create", "plain", "--asset", "USD", "--convert"}
+	requireSubstring(t, runCommand(t, exitUsage, append(convert, "--expected-version=1")...).stderr, "expected at most one of them")
+	runCommand(t, exitSuccess, convert...)
+	expectValue(t, "plain", "5")
+
 	payment := []string{"bank", "shop\u202e", "30", "bank", "fees", "2"}
 	rejected := runJSONCommand[jsonWriteResult](t, exitRejected, append([]string{"transfer"}, payment...)...)
 	if rejected.Reason != "destination_credits_blocked" || *rejected.FailedLegIndex != 1 {
