@@ -6,6 +6,7 @@ func init() {
 		check     = "core/outcome/check.go"
 		retention = "core/outcome/retention.go"
 		rules     = "core/outcome/forgetting.go"
+		required  = "TestRequirementOfFirstSendOutlastsOlderMapAndRestore"
 		twins     = "TestArchivedStoreAnswersAsOneThatNeverFreezes"
 		drop      = "TestDroppedFileForgetsOnlyItsPeriod"
 		jump      = "TestJumpOfWallClocksShortensNoRetention"
@@ -83,7 +84,7 @@ func init() {
 			original: " + maxSenderClockLead.Milliseconds()", replacement: "",
 		},
 		{
-			name: "older_map_admits_undated_resend", file: retention, testName: "TestChangesOfRetentionMakeNoForgottenWriteNew",
+			name: "older_map_admits_undated_resend", file: retention, testName: required,
 			original: "s.requiresFirstSend || advance", replacement: "advance",
 		},
 		{
@@ -107,7 +108,7 @@ func init() {
 			original: "(latestUnixMs, retentionMs))", replacement: "(latestUnixMs, 0))",
 		},
 		{
-			name: "restore_admits_undated_resend", file: "core/outcome/backup_horizons.go", testName: "TestNoScheduleOfClocksAppliesTwiceOrCancelsFalsely",
+			name: "restore_admits_undated_resend", file: "core/outcome/backup_horizons.go", testName: required,
 			original: "s.requiresFirstSend || horizons.RequiresFirstSend", replacement: "false",
 		},
 		{

@@ -70,4 +70,7 @@ func TestLateSettlementOfOpeningDoesNotOutlastClosing(t *testing.T) {
 	c.FinishDecisions(true)
 	expectReturned(t, c)
 	expectExpiredState()
+	if count := first.GetOutcomes().CountRetainedOutcomes(); count != 0 {
+		t.Errorf("the shard has %d retained outcomes, expected the opening's to stay expired", count)
+	}
 }

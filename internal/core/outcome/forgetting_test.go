@@ -191,3 +191,15 @@ func TestDropRefusesNoNewWriteLongAfterUndatedOnes(t *testing.T) {
 func TestDropAtVersion5RequiresFirstSend(t *testing.T) {
 	kvtest.RunAtVersion(t, protocol.Version5, TestDroppedFileForgetsOnlyItsPeriod, TestDroppedFileCoversUndatedWritesDespiteWrongClocks)
 }
+
+// The shard has forgotten no key, so no horizon refuses the write.
+func TestRequirementOfFirstSendOutlastsOlderMapAndRestore(t *testing.T) {
+	c := newTimedCluster(t)
+	undated := kvtest.WithKey("debit", kvtest.BuildAdd("a", -1))
+	for _, c.requiresFirstSend = range []bool{true, false} {
+		c.passTime(0)
+		c.ExpectOutcome(undated, "invalid_argument")
+	}
+	c.restoreBackup(c.getTimeMs(), c.getTimeMs())
+	c.ExpectOutcome(undated, "invalid_argument")
+}
