@@ -34,6 +34,10 @@ func init() {
 			name: "equal_revision_means_equal_settings", file: "core/command/settings.go", testName: "TestRolledBackMapRecoversTheSettingsOfAShard",
 			original: "*s != *mapSettings", replacement: "false",
 		},
+		{
+			name: "seals_follow_only_the_retention", file: "core/kv/version.go", testName: "TestShorterHistoryRetentionActsAtOnce",
+			original: "s.history.EnableDenseSeals()", replacement: "",
+		},
 	} {
 		added.testPackage = cmp.Or(added.testPackage, "core/engine")
 		mutants = append(mutants, added)

@@ -167,3 +167,16 @@ func TestLeaderWithOlderMapUsesConfirmedDefaultAsset(t *testing.T) {
 	c.ExpectStatus(capture, command.StatusOK)
 	c.expectBalances(3, "70", "130")
 }
+
+func TestShorterHistoryRetentionActsAtOnce(t *testing.T) {
+	t.Parallel()
+	c := startSettingsCluster(t)
+	for range 3 {
+		c.incrementSource(1, 1)
+		c.Advance(settleDelay)
+	}
+	c.Advance(20 * time.Second)
+	c.incrementSource(1, 1)
+	c.setSetting("history_retention", "10s", allNodes...)
+	c.expectRecordCount(3, 1)
+}

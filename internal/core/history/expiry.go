@@ -2,7 +2,8 @@ package history
 
 // Records expire by the shard's clock, which is never ahead of the time that has really passed. No wall clock counts,
 // not even the one in the records. A seal dates all records before it, so expiry is late by up to a 64th of the
-// retention, and a file stays until its last record has expired.
+// retention, and a file stays until its last record has expired. From protocol version 6 on, recent seals are
+// denser, so that a shorter retention finds the records that it has passed already.
 
 import (
 	"slices"
@@ -14,25 +15,40 @@ import (
 // sealsPerRetention bounds the number of seals, and how late a record of the tail expires.
 const sealsPerRetention = 64
 
+const (
+	// A dense seal is due denseSealDeadlineMs after the last, and any Advance from minDenseSealIntervalMs on adds it.
+	// A leader logs an Advance after a quarter of the time to a deadline, so each seal costs one entry.
+	denseSealDeadlineMs, minDenseSealIntervalMs = 20_000, 4000
+	// sealsPerAge bounds the interval between dense seals by their age. A shard then has fewer than 400.
+	sealsPerAge = 8
+)
+
 // seal says that the records up to position were written by the shard's time clockMs.
 type seal struct {
 	position uint64
 	clockMs  int64
 }
 
-// findSealDeadlineMs returns the shard's time from which an Advance adds a seal.
-func (s *Snapshot) findSealDeadlineMs() (deadlineMs int64, found bool) {
+// EnableDenseSeals selects the rules of protocol version 6.
+func (s *State) EnableDenseSeals() { s.hasDenseSeals = true }
+
+// findSealDeadlineMs returns the shard's time of the next seal, which for a dense one is denseIntervalMs after the last.
+func (s *Snapshot) findSealDeadlineMs(denseIntervalMs int64) (deadlineMs int64, found bool) {
 	end := s.GetEnd().Position
 	if len(s.seals) == 0 {
 		return 0, end > s.GetStart().Position
 	}
 	last := s.seals[len(s.seals)-1]
-	return last.clockMs + s.retentionMs/sealsPerRetention, end > last.position
+	intervalMs := s.retentionMs / sealsPerRetention
+	if s.hasDenseSeals {
+		intervalMs = min(intervalMs, denseIntervalMs)
+	}
+	return last.clockMs + intervalMs, end > last.position
 }
 
 // GetNextDeadlineMs returns the shard's time at which the history needs its next Advance.
 func (s *Snapshot) GetNextDeadlineMs() (deadlineMs int64, found bool) {
-	deadlineMs, found = s.findSealDeadlineMs()
+	deadlineMs, found = s.findSealDeadlineMs(denseSealDeadlineMs)
 	if len(s.seals) > 0 && (!found || s.seals[0].clockMs+s.retentionMs < deadlineMs) {
 		return s.seals[0].clockMs + s.retentionMs, true
 	}
@@ -41,13 +57,31 @@ func (s *Snapshot) GetNextDeadlineMs() (deadlineMs int64, found bool) {
 
 // ApplyAdvance follows an Advance. The shard's clock is between its two bounds.
 func (s *State) ApplyAdvance(minClockMs, maxClockMs int64) {
-	if deadlineMs, ok := s.findSealDeadlineMs(); ok && deadlineMs <= minClockMs {
+	if deadlineMs, ok := s.findSealDeadlineMs(minDenseSealIntervalMs); ok && deadlineMs <= minClockMs {
 		s.seals = append(slices.Clip(s.seals), seal{position: s.GetEnd().Position, clockMs: maxClockMs})
+		if s.hasDenseSeals {
+			s.thinSeals(minClockMs)
+		}
 	}
 	for len(s.seals) > 0 && s.seals[0].clockMs+s.retentionMs <= minClockMs {
 		s.expireThrough(s.seals[0].position)
 		s.seals = s.seals[1:]
 	}
+}
+
+// thinSeals removes each seal whose neighbors are close enough for their age. The next one then dates its records.
+func (s *State) thinSeals(clockMs int64) {
+	kept := make([]seal, 0, len(s.seals))
+	for index, current := range s.seals {
+		if index > 0 && index+1 < len(s.seals) {
+			nextMs := s.seals[index+1].clockMs
+			if nextMs-kept[len(kept)-1].clockMs <= min(s.retentionMs/sealsPerRetention, (clockMs-nextMs)/sealsPerAge) {
+				continue
+			}
+		}
+		kept = append(kept, current)
+	}
+	s.seals = kept
 }
 
 // expireThrough removes the records up to position, except for those that share a file or the frozen tail with a later one.

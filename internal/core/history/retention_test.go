@@ -7,6 +7,7 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/history"
 	"bunting.example/wqkv/internal/core/historyfile"
+	"bunting.example/wqkv/internal/core/stateformat"
 	"bunting.example/wqkv/internal/testsupport/kvtest"
 )
 
@@ -152,5 +153,27 @@ func TestRecordingAllocatesLessThanOncePerWrite(t *testing.T) {
 	})
 	if count > 0 || shard.GetHistory().GetEnd().Position < 5000 {
 		t.Fatalf("%v allocations per write and %d records, expected 0 and one for each write", count, shard.GetHistory().GetEnd().Position)
+	}
+}
+
+func TestShorterRetentionFindsOldRecordsWithFewSeals(t *testing.T) {
+	const hourMs, dayMs, intervalMs = 3_600_000, 86_400_000, 5000
+	shard := kvtest.NewShard()
+	shard.SetHistory(30*dayMs, 1)
+	for clockMs := int64(intervalMs); clockMs <= dayMs; clockMs += intervalMs {
+		putAt(shard, clockMs)
+		advanceClock(shard, clockMs, 0, clockMs)
+	}
+	shard.ReloadStore(t)
+	shard.GetHistory().YieldSections(func(tag stateformat.SectionTag, payload []byte) bool {
+		if tag == stateformat.HistorySection && len(payload) > 2<<10 {
+			t.Errorf("the seals take %d bytes, expected at most 2 KiB", len(payload))
+		}
+		return true
+	})
+	shard.SetHistory(hourMs, dayMs)
+	advanceClock(shard, dayMs, 0, dayMs)
+	if ageMs := dayMs - shard.GetHistory().GetRetainedSinceMs() + 1; ageMs < hourMs || ageMs > hourMs*9/8 {
+		t.Errorf("records of up to %d ms remain, expected %d and at most an eighth more", ageMs, hourMs)
 	}
 }

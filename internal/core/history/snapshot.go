@@ -40,6 +40,8 @@ type Snapshot struct {
 	tail   tail
 	// seals are oldest first. They are replaced and never modified.
 	seals []seal
+	// hasDenseSeals follows the shard's protocol version, and is not stored.
+	hasDenseSeals bool
 }
 
 // IsEnabled reports whether changes get records.

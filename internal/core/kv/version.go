@@ -62,6 +62,9 @@ func (s *Store) raiseVersion(version protocol.Version) {
 	}
 	s.version = version
 	s.payments.SetVersion(version)
+	if version >= protocol.Version6 {
+		s.history.EnableDenseSeals()
+	}
 }
 
 // applySetVersion also runs during a restore. A repeat changes nothing.
