@@ -23,12 +23,14 @@ So a leader that returned with an older map also ended `read_only`, and expired 
 
 **Fix.** The map has a *revision* of the settings that shards act on, and the revision of the last `off`. A leader logs each new revision as a `SetSettings`, before any write.
 It acts on the newer of its map and its log, unapplied entries included. A shard whose revision is below that of the last `off` restarts its history.
+The map also has the lengthened `history_retention` that has deleted the most, with the time of its end. A shard that never had it applies it once, up to that end.
+A wrong wall clock can then remove at most what that retention would if it were still in effect. Outcomes need no such step: one that outlives a missed retention only answers a resend.
 `settings set` polls the leaders until each has the map and has applied its settings, and otherwise fails with the nodes' names.
 
 A node that leads a shard with newer settings than its map reads the committed map. If that lacks them too, it was rolled back, and the node commits them again, with the longer of each retention.
 The command repeats its change until the confirmed map has it, so such a repair cannot replace it unnoticed.
 
-**Cost.** One entry per shard and change, a section in each checkpoint, and two numbers in the map, all from protocol version 6. The command takes at least one round of status queries, and fails while any shard has no quorum.
+**Cost.** One entry per shard and change, a section in each checkpoint, and a few numbers in the map, all from protocol version 6. The command takes at least one round of status queries, and fails while any shard has no quorum.
 A write compares two revisions.
 
 **Tests.** `logged_settings_test.go` in package `engine`, and `TestSettingsAreConfirmedOnlyByLeadersThatCommittedThem`.

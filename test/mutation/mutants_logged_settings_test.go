@@ -38,6 +38,16 @@ func init() {
 			name: "seals_follow_only_the_retention", file: "core/kv/version.go", testName: "TestShorterHistoryRetentionActsAtOnce",
 			original: "s.history.EnableDenseSeals()", replacement: "",
 		},
+		{
+			name: "wall_clock_extends_missed_retention", file: "core/history/missed_retention.go",
+			original: "max(latestUnixMs-missed.EndUnixMs, 0)", replacement: "(latestUnixMs - missed.EndUnixMs)",
+			testName: "TestShardThatMissesAShorterRetentionAppliesItUntilItsEnd",
+		},
+		{
+			name: "missed_retention_has_no_end", file: "core/history/missed_retention.go",
+			original: "max(latestUnixMs-missed.EndUnixMs, 0)", replacement: "0",
+			testName: "TestShardThatMissesAShorterRetentionAppliesItUntilItsEnd",
+		},
 	} {
 		added.testPackage = cmp.Or(added.testPackage, "core/engine")
 		mutants = append(mutants, added)

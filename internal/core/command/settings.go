@@ -17,10 +17,33 @@ type Settings struct {
 	HistoryOffRevision uint64
 	// FiniteRevision is that of the last change of IdempotencyRetention from unlimited, or 0. It starts the retention of every key again.
 	FiniteRevision uint64
+	// EndedHistoryRetention is the lengthened history_retention that has deleted the most, or zero.
+	EndedHistoryRetention EndedRetention
 	// HistoryRetention is 0 if history is off.
 	HistoryRetention, IdempotencyRetention, RequestRetention time.Duration
 	IsReadOnly, RequiresFirstSend                            bool
 	DefaultAsset                                             string
+}
+
+// EndedRetention is a history_retention that a longer one has replaced, in Revision and at EndUnixMs.
+type EndedRetention struct {
+	Revision               uint64
+	RetentionMs, EndUnixMs int64
+}
+
+// GetHorizonMs returns the Unix time before which r has deleted the records.
+func (r EndedRetention) GetHorizonMs() int64 { return r.EndUnixMs - r.RetentionMs }
+
+// AppendTo appends the encoding of r.
+func (r EndedRetention) AppendTo(dst []byte) []byte {
+	dst = binary.AppendUvarint(dst, r.Revision)
+	dst = binary.AppendUvarint(dst, uint64(r.RetentionMs))
+	return binary.AppendUvarint(dst, uint64(r.EndUnixMs))
+}
+
+// ReadEndedRetention reads what EndedRetention.AppendTo wrote.
+func ReadEndedRetention(reader *codec.Reader) EndedRetention {
+	return EndedRetention{Revision: reader.Uvarint(), RetentionMs: readDurationMs(reader), EndUnixMs: readDurationMs(reader)}
 }
 
 // Supersedes reports that s, from a shard's log, must replace the settings of a map: that is outdated, or was rolled back.
@@ -33,6 +56,7 @@ func (s *Settings) AppendTo(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, s.Revision)
 	dst = binary.AppendUvarint(dst, s.HistoryOffRevision)
 	dst = binary.AppendUvarint(dst, s.FiniteRevision)
+	dst = s.EndedHistoryRetention.AppendTo(dst)
 	for _, retention := range [...]time.Duration{s.HistoryRetention, s.IdempotencyRetention, s.RequestRetention} {
 		dst = binary.AppendUvarint(dst, uint64(retention))
 	}
@@ -44,15 +68,16 @@ func (s *Settings) AppendTo(dst []byte) []byte {
 // ReadSettings reads what Settings.AppendTo wrote.
 func ReadSettings(reader *codec.Reader) Settings {
 	return Settings{
-		Revision:             reader.Uvarint(),
-		HistoryOffRevision:   reader.Uvarint(),
-		FiniteRevision:       reader.Uvarint(),
-		HistoryRetention:     time.Duration(reader.Count(math.MaxInt64)),
-		IdempotencyRetention: time.Duration(reader.Count(math.MaxInt64)),
-		RequestRetention:     time.Duration(reader.Count(math.MaxInt64)),
-		IsReadOnly:           reader.Bool(),
-		RequiresFirstSend:    reader.Bool(),
-		DefaultAsset:         string(reader.Bytes()),
+		Revision:              reader.Uvarint(),
+		HistoryOffRevision:    reader.Uvarint(),
+		FiniteRevision:        reader.Uvarint(),
+		EndedHistoryRetention: ReadEndedRetention(reader),
+		HistoryRetention:      time.Duration(reader.Count(math.MaxInt64)),
+		IdempotencyRetention:  time.Duration(reader.Count(math.MaxInt64)),
+		RequestRetention:      time.Duration(reader.Count(math.MaxInt64)),
+		IsReadOnly:            reader.Bool(),
+		RequiresFirstSend:     reader.Bool(),
+		DefaultAsset:          string(reader.Bytes()),
 	}
 }
 

@@ -17,6 +17,7 @@ func (c *paymentCluster) setSetting(name, value string, ids ...quorum.NodeID) {
 	if err != nil {
 		c.T.Fatal(err)
 	}
+	next.NoteRetentionEnd(c.clusterMap, c.getUnixMs())
 	c.clusterMap = next
 	c.sendMap(ids...)
 }
@@ -179,4 +180,34 @@ func TestShorterHistoryRetentionActsAtOnce(t *testing.T) {
 	c.incrementSource(1, 1)
 	c.setSetting("history_retention", "10s", allNodes...)
 	c.expectRecordCount(3, 1)
+}
+
+func TestShardThatMissesAShorterRetentionAppliesItUntilItsEnd(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		clockError    time.Duration
+		expectedCount int
+	}{
+		"right clocks": {expectedCount: 2},
+		// The retention seems to last until the shard learns of it.
+		"the end is dated a day late": {clockError: 24 * time.Hour, expectedCount: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startSettingsCluster(t)
+			c.incrementSource(1, 1)
+			c.Advance(15 * time.Second)
+			c.incrementSource(1, 1)
+			c.setSetting("history_retention", "10s")
+			c.setSetting("history_retention", "720h")
+			c.clusterMap.EndedHistoryRetention.EndUnixMs += test.clockError.Milliseconds()
+			c.Advance(15 * time.Second)
+			c.incrementSource(1, 1)
+			c.sendMap(allNodes...)
+			c.expectRecordCount(3, test.expectedCount)
+			c.Advance(15 * time.Second)
+			c.setSetting("read_only", "true", allNodes...)
+			c.expectRecordCount(3, test.expectedCount)
+			c.expectEqualReplicas()
+		})
+	}
 }

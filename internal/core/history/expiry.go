@@ -48,6 +48,9 @@ func (s *Snapshot) findSealDeadlineMs(denseIntervalMs int64) (deadlineMs int64, 
 
 // GetNextDeadlineMs returns the shard's time at which the history needs its next Advance.
 func (s *Snapshot) GetNextDeadlineMs() (deadlineMs int64, found bool) {
+	if s.missedRetention.RetentionMs != 0 {
+		return 0, true
+	}
 	deadlineMs, found = s.findSealDeadlineMs(denseSealDeadlineMs)
 	if len(s.seals) > 0 && (!found || s.seals[0].clockMs+s.retentionMs < deadlineMs) {
 		return s.seals[0].clockMs + s.retentionMs, true
@@ -63,7 +66,12 @@ func (s *State) ApplyAdvance(minClockMs, maxClockMs int64) {
 			s.thinSeals(minClockMs)
 		}
 	}
-	for len(s.seals) > 0 && s.seals[0].clockMs+s.retentionMs <= minClockMs {
+	s.expireSeals(minClockMs - s.retentionMs)
+}
+
+// expireSeals removes the records that were written by the shard's time clockMs.
+func (s *State) expireSeals(clockMs int64) {
+	for len(s.seals) > 0 && s.seals[0].clockMs <= clockMs {
 		s.expireThrough(s.seals[0].position)
 		s.seals = s.seals[1:]
 	}

@@ -1,12 +1,13 @@
 package history
 
-// The sections of a view, in their order: the setting with the seals, the closed period, the catalog, the chunks of the
-// frozen tail, and those of the tail. A shard that has never had history has none.
+// The sections of a view, in their order: the setting with the seals, the closed period, a missed retention, the catalog,
+// the chunks of the frozen tail, and those of the tail. A shard that has never had history has none.
 
 import (
 	"encoding/binary"
 
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/historyfile"
 	"bunting.example/wqkv/internal/core/stateformat"
 )
@@ -18,6 +19,7 @@ func (s *Snapshot) YieldSections(yield stateformat.YieldSection) bool {
 	}
 	return yield(stateformat.HistorySection, s.appendHeader(nil)) &&
 		(s.closedMs == 0 || yield(stateformat.ClosedPeriodSection, binary.AppendUvarint(nil, uint64(s.closedMs)))) &&
+		(s.missedRetention.RetentionMs == 0 || yield(stateformat.MissedRetentionSection, s.missedRetention.AppendTo(nil))) &&
 		yield(stateformat.HistoryCatalogSection, s.catalog.AppendTo(nil)) &&
 		(s.frozen == nil || s.frozen.records.yieldChunks(stateformat.FrozenHistorySection, yield)) &&
 		s.tail.yieldChunks(stateformat.HistoryTailSection, yield)
@@ -69,6 +71,8 @@ func (s *State) LoadSection(tag stateformat.SectionTag, fields *codec.Reader) bo
 		s.loadHeader(fields)
 	case stateformat.ClosedPeriodSection:
 		s.closedMs = readTimeMs(fields)
+	case stateformat.MissedRetentionSection:
+		s.missedRetention = command.ReadEndedRetention(fields)
 	case stateformat.HistoryCatalogSection:
 		s.catalog = historyfile.ReadCatalog(fields)
 		s.tail = newTail(s.catalog.GetEnd())

@@ -3,6 +3,7 @@ package history
 import (
 	"errors"
 
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/historyfile"
 )
 
@@ -40,6 +41,8 @@ type Snapshot struct {
 	tail   tail
 	// seals are oldest first. They are replaced and never modified.
 	seals []seal
+	// missedRetention is zero unless the next Advance must apply it.
+	missedRetention command.EndedRetention
 	// hasDenseSeals follows the shard's protocol version, and is not stored.
 	hasDenseSeals bool
 }

@@ -13,6 +13,9 @@ func (s *Store) applySetSettings(arguments command.SetSettingsArguments) bool {
 	if arguments.HistoryOffRevision > s.settings.Revision {
 		s.history.SetRetention(0, arguments.UnixMs)
 	}
+	if arguments.EndedHistoryRetention.Revision > s.settings.Revision {
+		s.history.NoteEndedRetention(arguments.EndedHistoryRetention)
+	}
 	s.history.SetRetention(arguments.HistoryRetention.Milliseconds(), arguments.UnixMs)
 	if arguments.FiniteRevision > s.settings.Revision {
 		s.outcomes.RestartRetention()

@@ -172,6 +172,7 @@ func (s *Store) applyPaymentStep(request *command.Command, keyHash, version uint
 		s.payments.ApplyAdvance(&advance)
 		_, uncertaintyMs := advance.GetAnchor()
 		s.history.ApplyAdvance(s.payments.GetClock().Ms, s.payments.GetClock().Ms+uncertaintyMs)
+		s.history.ApplyMissedRetention(s.payments.GetClock().Ms, advance.GetWallTime().UnixMs)
 	case command.SetSecret:
 		s.applySetSecret(request.Value)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
@@ -69,6 +70,7 @@ func (m *Map) EncodeFor(readerVersion protocol.Version) []byte {
 		dst = binary.AppendUvarint(dst, m.Revision)
 		dst = binary.AppendUvarint(dst, m.HistoryOffRevision)
 		dst = binary.AppendUvarint(dst, m.FiniteRevision)
+		dst = m.EndedHistoryRetention.AppendTo(dst)
 	}
 	return dst
 }
@@ -139,6 +141,7 @@ func Decode(data []byte) (*Map, error) {
 		m.Revision = reader.Uvarint()
 		m.HistoryOffRevision = reader.Uvarint()
 		m.FiniteRevision = reader.Uvarint()
+		m.EndedHistoryRetention = command.ReadEndedRetention(&reader)
 	}
 	if m.Version == 0 || m.CountDataShards() < 1 || len(m.nodeIndex) != len(m.Nodes) || m.FindNode(0) != nil {
 		reader.Fail()

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"time"
+
+	"bunting.example/wqkv/internal/core/command"
 )
 
 // Defaults for the zero fields of Settings.
@@ -83,8 +85,9 @@ type Settings struct {
 	// DefaultAsset is the asset of every key that is no account. It is empty until it is set, and never changes afterwards.
 	DefaultAsset string
 
-	// The revisions are those of command.Settings. They are encoded from protocol version 6 on.
+	// These are those of command.Settings. They are encoded from protocol version 6 on.
 	Revision, HistoryOffRevision, FiniteRevision uint64
+	EndedHistoryRetention                        command.EndedRetention
 }
 
 const pausedMoves = -1

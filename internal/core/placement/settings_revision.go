@@ -13,15 +13,16 @@ import (
 // GetShardSettings returns the part of s that shards log.
 func (s Settings) GetShardSettings() command.Settings {
 	return command.Settings{
-		Revision:             s.Revision,
-		HistoryOffRevision:   s.HistoryOffRevision,
-		FiniteRevision:       s.FiniteRevision,
-		HistoryRetention:     s.HistoryRetention,
-		IdempotencyRetention: s.GetIdempotencyRetention(),
-		RequestRetention:     s.RequestRetention,
-		IsReadOnly:           s.IsReadOnly,
-		RequiresFirstSend:    s.RequiresFirstSend,
-		DefaultAsset:         s.DefaultAsset,
+		Revision:              s.Revision,
+		HistoryOffRevision:    s.HistoryOffRevision,
+		FiniteRevision:        s.FiniteRevision,
+		EndedHistoryRetention: s.EndedHistoryRetention,
+		HistoryRetention:      s.HistoryRetention,
+		IdempotencyRetention:  s.GetIdempotencyRetention(),
+		RequestRetention:      s.RequestRetention,
+		IsReadOnly:            s.IsReadOnly,
+		RequiresFirstSend:     s.RequiresFirstSend,
+		DefaultAsset:          s.DefaultAsset,
 	}
 }
 
@@ -38,6 +39,16 @@ func (m *Map) reviseSettings(previous *Map) {
 	}
 	if previous.IdempotencyRetention == UnlimitedRetention && m.IdempotencyRetention != UnlimitedRetention {
 		m.FiniteRevision = m.Revision
+	}
+}
+
+// NoteRetentionEnd completes m, which is the unpublished result of ChangeSettings on previous at the time unixMs.
+// If that has lengthened history_retention, a shard that has missed the shorter one must still apply it.
+func (m *Map) NoteRetentionEnd(previous *Map, unixMs int64) {
+	ended := command.EndedRetention{Revision: m.Revision, RetentionMs: previous.HistoryRetention.Milliseconds(), EndUnixMs: unixMs}
+	isLengthened := previous.HistoryRetention != 0 && previous.HistoryRetention < m.HistoryRetention
+	if isLengthened && m.Supports(protocol.Version6) && ended.GetHorizonMs() > m.EndedHistoryRetention.GetHorizonMs() {
+		m.EndedHistoryRetention = ended
 	}
 }
 

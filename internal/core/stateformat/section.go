@@ -86,10 +86,11 @@ const (
 	LegHoldSection      SectionTag = 107
 )
 
-// These sections have the shard's settings and the end of its last closed period, from protocol version 6 on.
+// These sections have the shard's settings, the end of its last closed period and a retention that it has missed, from protocol version 6 on.
 const (
-	SettingsSection     SectionTag = 152
-	ClosedPeriodSection SectionTag = 153
+	SettingsSection        SectionTag = 152
+	ClosedPeriodSection    SectionTag = 153
+	MissedRetentionSection SectionTag = 154
 )
 
 // UnmarkedHoldsSection has the version below which the outcome of a hold may lack its mark, from protocol version 6 on.

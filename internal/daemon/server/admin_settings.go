@@ -32,7 +32,11 @@ func (s *server) SetSettings(ctx context.Context, request *connect.Request[wqkvv
 		return nil, newError(connect.CodeInvalidArgument, "values is empty, expected at least one setting")
 	}
 	clusterMap, err := s.changeSettings(ctx, func(current *placement.Map) (*placement.Map, error) {
-		return current.ChangeSettings(request.Msg.Values, request.Msg.Confirm)
+		next, err := current.ChangeSettings(request.Msg.Values, request.Msg.Confirm)
+		if err == nil {
+			next.NoteRetentionEnd(current, time.Now().UnixMilli())
+		}
+		return next, err
 	})
 	if err != nil {
 		return nil, err

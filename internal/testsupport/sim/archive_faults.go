@@ -244,6 +244,7 @@ func (c *cluster) scrubArchive(n *node) {
 func (c *cluster) changeSetting(name, value string) {
 	next, err := c.clusterMap.ChangeSettings(map[string]string{name: value}, true)
 	requireNoError("set "+name, err)
+	next.NoteRetentionEnd(c.clusterMap, c.readClientClockMs())
 	c.spreadMap(next)
 }
 

@@ -26,7 +26,7 @@ const (
 var historyChange = fault{"history_retention changed", func(c *cluster) {
 	// Most shards see only the second of two maps.
 	if c.drawPercent(25) {
-		c.setHistoryRetention(0)
+		c.setHistoryRetention(pick(c.random, 0, 0, shortRetention))
 	}
 	c.setHistoryRetention(pick(c.random, 0, shortRetention, longHistoryRetention, longHistoryRetention))
 }}

@@ -38,6 +38,8 @@ type changeHistory struct {
 	// savedRows and savedCursor are those of the last checkFeedFromSnapshot.
 	savedRows   map[string]keymodel.State
 	savedCursor historyfile.Point
+	// hasMissedRetention lasts from the settings that end a retention which the shard never had until the next Advance.
+	hasMissedRetention bool
 	// listedEndMs is the latest end of a period that a client has listed.
 	listedEndMs int64
 	// consumer is nil in a run without history.
@@ -59,6 +61,8 @@ func (o *shardOracle) observeHistory(entry *logEntry, apply func()) {
 	}
 	settings := *o.store.GetSettings()
 	apply()
+	ended := o.store.GetSettings().EndedHistoryRetention
+	o.hasMissedRetention = o.hasMissedRetention || ended.Revision > settings.Revision && ended.RetentionMs < before.GetRetentionMs()
 	if !before.IsEnabled() {
 		return
 	}
@@ -166,6 +170,12 @@ func applyRecord(state keymodel.State, record *history.Record) keymodel.State {
 func (o *shardOracle) checkRemovedRecords(before *history.Snapshot, kind command.Kind, isTurnedOff bool) {
 	after := o.store.GetHistory()
 	retention := time.Duration(before.GetRetentionMs()) * millisecond
+	endedMs := o.store.GetSettings().EndedHistoryRetention.RetentionMs
+	if kind == command.Advance && o.hasMissedRetention {
+		retention = min(retention, time.Duration(endedMs)*millisecond)
+		o.hasMissedRetention = false
+		o.cluster.count("history: missed retention")
+	}
 	for _, removed := range o.listRecordsAfter(before.GetStart().Position) {
 		if removed.Position > after.GetStart().Position {
 			return
