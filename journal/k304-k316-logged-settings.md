@@ -25,7 +25,7 @@ So a leader that returned with an older map also ended `read_only`, and expired 
 It acts on the newer of its map and its log, unapplied entries included. A shard whose revision is below that of the last `off` restarts its history.
 The map also has the lengthened `history_retention` that has deleted the most, with the time of its end. A shard that never had it applies it once, up to that end.
 A wrong wall clock can then remove at most what that retention would if it were still in effect. Outcomes need no such step: one that outlives a missed retention only answers a resend.
-`settings set` polls the leaders until each has the map and has applied its settings, and otherwise fails with the nodes' names.
+`settings set` polls the leaders until each has the map and has applied its settings, and until a write quorum of each shard has the map, since `rebuild_delay` and `max_concurrent_moves` are not logged. It otherwise fails with the nodes' names.
 
 A node that leads a shard with newer settings than its map reads the committed map. If that lacks them too, it was rolled back, and the node commits them again, with the longer of each retention.
 The command repeats its change until the confirmed map has it, so such a repair cannot replace it unnoticed.

@@ -3,10 +3,13 @@ package clusterstatus
 import (
 	"maps"
 	"slices"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 )
 
 // FindUnconfirmedSettings counts the shards that may still act on the settings of an earlier map, and returns the names
 // of the nodes that they wait for. A shard is known not to only if a leader with a quorum has the map, and has committed its settings.
+// A write quorum must have the map too: shards do not log every setting, and the next leader then gets it from its voters.
 func (v *View) FindUnconfirmedSettings() (shardCount int, nodeNames []string) {
 	hasMap := map[string]bool{}
 	for _, report := range v.reports {
@@ -14,7 +17,8 @@ func (v *View) FindUnconfirmedSettings() (shardCount int, nodeNames []string) {
 	}
 	awaitedNames := map[string]bool{}
 	for index, shard := range v.shards {
-		if LeadsQuorum(shard.status) && shard.reporter.MapVersion >= v.clusterMap.Version && !shard.status.SettingsPending {
+		isCommitted := LeadsQuorum(shard.status) && hasMap[shard.reporter.Name] && !shard.status.SettingsPending
+		if isCommitted && sumVotes(shard.status, hasMap) >= shard.status.WriteThreshold {
 			continue
 		}
 		shardCount++
@@ -23,6 +27,15 @@ func (v *View) FindUnconfirmedSettings() (shardCount int, nodeNames []string) {
 		}
 	}
 	return shardCount, slices.Sorted(maps.Keys(awaitedNames))
+}
+
+func sumVotes(status *wqkvv1.ShardStatus, isCounted map[string]bool) (votes uint32) {
+	for _, member := range status.Members {
+		if isCounted[member.Node] {
+			votes += member.Votes
+		}
+	}
+	return votes
 }
 
 // listAwaitedMembers returns the shard's members that are silent or lack the map, or all members if none does.

@@ -16,10 +16,11 @@ func TestSettingsAreConfirmedOnlyByLeadersThatCommittedThem(t *testing.T) {
 		"a follower is silent":     {func(reports []*wqkvv1.NodeStatus) { reports[4] = nil }, 0, nil},
 		"the leader is silent":     {func(reports []*wqkvv1.NodeStatus) { reports[0] = nil }, 2, []string{"n1"}},
 		"the leader lacks the map": {func(reports []*wqkvv1.NodeStatus) { reports[0].Info.MapVersion = 0 }, 2, []string{"n1"}},
+		"only a minority answers":  {func(reports []*wqkvv1.NodeStatus) { clear(reports[2:]) }, 2, []string{"n3", "n4", "n5"}},
 		"the leader has no quorum": {func(reports []*wqkvv1.NodeStatus) {
 			reports[0].Shards[1].Serving = false
-			clear(reports[2:])
-		}, 1, []string{"n3", "n4", "n5"}},
+			clear(reports[3:])
+		}, 1, []string{"n4", "n5"}},
 		"the entry is uncommitted": {
 			func(reports []*wqkvv1.NodeStatus) { reports[0].Shards[1].SettingsPending = true }, 1, []string{"n1", "n2", "n3", "n4", "n5"},
 		},
