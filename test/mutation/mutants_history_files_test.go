@@ -64,7 +64,7 @@ func init() {
 		},
 		{
 			name: "records_expire_early", file: "history/expiry.go", testPackage: simulator, testName: "TestHistoryExpiresOnlyAfterItsRetention",
-			original: "s.seals[0].clockMs+s.retentionMs <= minClockMs", replacement: "s.seals[0].clockMs+s.retentionMs/2 <= minClockMs",
+			original: "s.expireSeals(minClockMs - s.retentionMs)", replacement: "s.expireSeals(minClockMs - s.retentionMs/2)",
 		},
 		{
 			name: "backup_omits_the_tails", file: "../daemon/server/snapshots.go", testPackage: cli, testName: restoration,
