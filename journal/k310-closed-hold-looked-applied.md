@@ -20,4 +20,7 @@ It happens to any identity if `recover drop-file` removes the file with the clos
 **Cost.** One integer in a checkpoint. A plain write from before the upgrade or a restore is `expired`, although it is recorded, in two cases: its time is in the forgotten period, or the shard has forgotten a key and the caller passes no `first_sent_at`.
 Its resend and its `Resolve` still get the outcome.
 
+**A fault of the first fix,** found by an independent model-run test of it. The test of `Capture` and `Void` suspects every request ID of a shard that was ever restored.
+So on such a cluster each new write with a request ID was `expired` at once, until the raise to version 6. Now only an outcome from the backup counts, which its version shows (`TestLookupOfWriteAfterRestoreIsAppliedAtVersion5`).
+
 **Tests.** `TestLookupOfHoldWithoutItsClosingIsExpired`, `TestLookupOfUnmarkedHoldWithoutItsClosingIsExpired` and `TestLateSettlementOfOpeningDoesNotOutlastClosing`, each with a mutant.

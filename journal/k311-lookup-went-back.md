@@ -25,8 +25,9 @@ Before that entry the leader answers no `Lookup` of an unsettled payment. A clos
 `voided`, `hold_expired` and a refunded `rejected` are final, and say that the payer has the money. If its plain key had been overwritten by something that is no balance, the money was still held.
 `Lookup` now answers `refund_deferred` until it has arrived. `pending` would have been earlier than the acknowledged `Void`, and a `Void` that waits for the money might never end.
 
-A deferred refund has the origin of its payment, so no stored format changes. The new state needs protocol version 6, and an earlier shard answers `unavailable` instead.
-An origin does not name its payer. So a deferred credit from another payer, with the same idempotency key, also gives `refund_deferred` while it lasts.
+A deferred refund has the origin of its payment. The new state needs protocol version 6, and an earlier shard answers `unavailable` instead.
+An origin does not name its payer. So at first a deferred credit from another payer, with the same idempotency key, changed the final `voided` of the key's own hold to `refund_deferred`.
+An independent model-run test of the fix showed that. Such a credit now has a mark in its fingerprint, which a deferred refund did not use (`TestDeferredCreditDoesNotChangeStateOfPayeesHold`).
 A payment whose *payee* has deferred the credit is `applied`: the amount is then held for the payee, in another shard.
 
 **Cost.** After a failover, a `Lookup` of a payment whose other shard is down fails at its deadline, where it answered after 0.3 s. Each deferred refund has one more index entry.

@@ -37,5 +37,20 @@ func init() {
 			original: "decision.First.IsHold = true", replacement: "",
 			testPackage: "core/ledger", testName: "TestLateSettlementOfOpeningDoesNotOutlastClosing",
 		},
+		{
+			name: "restore_expires_later_writes", file: "core/payment/unmarked_holds.go",
+			original: "s.restore.MayPrecedeRestore(first.Version)", replacement: "s.restore.IsRestored()",
+			testPackage: "core/outcome", testName: "TestLookupOfWriteAfterRestoreIsAppliedAtVersion5",
+		},
+		{
+			name: "restored_hold_counts_as_paid", file: "core/payment/unmarked_holds.go",
+			original: " || s.restore.MayPrecedeRestore(first.Version)", replacement: "",
+			testPackage: "core/outcome", testName: "TestLookupOfWriteAfterRestoreIsAppliedAtVersion5",
+		},
+		{
+			name: "retry_unmarks_deferred_credit", file: "core/payment/hold.go",
+			original: "if debited.isDeferredCredit() {", replacement: "if debited.isDeferredCredit() && lastRetryMs == 0 {",
+			testPackage: "core/ledger", testName: "TestDeferredCreditDoesNotChangeStateOfPayeesHold",
+		},
 	}...)
 }

@@ -55,7 +55,7 @@ func NewStore() *Store {
 	s := &Store{restoreCursors: restoreCursors{}}
 	s.keys = keys.NewState(&s.secrets, &s.history)
 	s.outcomes = outcome.NewState(&s.secrets)
-	s.payments = payment.NewState(s.keys, s.outcomes, &s.restore)
+	s.payments = payment.NewState(s.keys, s.outcomes, s)
 	s.setLegacyRules()
 	return s
 }

@@ -37,7 +37,7 @@ func (s *Store) GetConversionIndex() uint64 { return s.conversionIndex }
 
 func (s *Store) setLegacyRules() {
 	s.version = protocol.Version4
-	s.legacy = &legacy.Rules{Keys: s.keys, Outcomes: s.outcomes, Payments: s.payments, Secrets: &s.secrets, Restore: &s.restore}
+	s.legacy = &legacy.Rules{Keys: s.keys, Outcomes: s.outcomes, Payments: s.payments, Secrets: &s.secrets, Restore: s}
 	s.table = &legacy.Table{Rules: s.legacy}
 	s.legacy.Table = s.table
 	s.outcomes.SetLegacyRules(s.table, &legacy.Identities{Outcomes: s.outcomes})

@@ -100,3 +100,41 @@ func checkHoldHasNoMark(t *testing.T) {
 		t.Fatalf("the backup has %d outcomes, expected those of the hold and its Void", outcomeCount)
 	}
 }
+
+func TestLookupOfWriteAfterRestoreIsAppliedAtVersion5(t *testing.T) {
+	kvtest.RunAtVersion(t, protocol.Version5, checkWriteAfterRestore)
+}
+
+// The backup has the outcome of a hold with a future request ID, and lacks its closing.
+func checkWriteAfterRestore(t *testing.T) {
+	source, hold := newVersion4Cluster(t), buildDatedHold(futureRequestMs)
+	source.ExpectOutcome(hold, "applied")
+	source.ExpectOutcome(kvtest.DeriveCommand(command.Void, hold, 0), "applied")
+	source.AdvanceAndReload(1, 0, true)
+	source.AdvanceAndReload(kvtest.RetentionMs, 0, true)
+	view := source.Shards[0].OpenView()
+	defer view.Release()
+
+	c := &timedCluster{Cluster: kvtest.NewCluster(t, 1, nil)}
+	runStep := func(step command.RestoreStep, records []byte) {
+		c.ExpectOutcome(command.RestoreArguments{BackupID: 1, Step: step, Records: records}.BuildCommand(), "applied")
+	}
+	runStep(command.RestoreBegin, nil)
+	c.Execute(command.FenceArguments{VersionFloor: 1_000_000}.BuildCommand())
+	for record := range view.IterateRecords {
+		runStep(command.RestoreRecords, record.Encoded)
+	}
+	for encoded := range view.Outcomes.IterateRequestOutcomes(futureRequestMs) {
+		runStep(command.RestoreRequestIDs, encoded)
+	}
+	runStep(command.RestoreFinish, nil)
+	put := command.Command{Kind: command.Put, Key: []byte("document"), Value: []byte("text"), RequestID: buildDatedHold(futureRequestMs - 1).RequestID}
+	c.ExpectOutcome(put, "applied")
+	c.ExpectOutcome(hold, "applied")
+	c.expectWriteState(hold, command.StateExpired)
+	c.expectWriteState(put, command.StateApplied)
+
+	c.Execute(kvtest.BuildSetVersion())
+	c.expectWriteState(hold, command.StateExpired)
+	c.expectWriteState(put, command.StateApplied)
+}

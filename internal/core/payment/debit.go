@@ -36,6 +36,13 @@ const (
 	hasOriginFlag = 4
 )
 
+// deferredCreditFingerprint marks a deferred refund that is a payee's credit, and so no money of a write of that key. Any other has 0.
+const deferredCreditFingerprint = 1
+
+func (d *debit) isDeferredCredit() bool {
+	return d.IsRefund() && d.Fingerprint == deferredCreditFingerprint
+}
+
 // getOutcome returns the outcome of the write if it succeeds.
 func (d *debit) getOutcome() outcome.First {
 	return outcome.First{Fingerprint: d.Fingerprint, Version: d.version, Balance: d.balance}

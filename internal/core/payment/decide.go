@@ -121,7 +121,8 @@ func (s *State) ApplyFinish(request *command.Command, keyHash, version, snapshot
 	amount := s.ledger.ApplyFinish(request, keyHash, version, snapshotNumber, &cause, result)
 	if amount > 0 {
 		credit := debit{From: request.Key, To: cause.Counterparty, Amount: amount}
-		credit.KeyHash = keyHash
+		credit.Identity = outcome.BuildRefundIdentity(version, keyHash)
+		credit.Fingerprint = deferredCreditFingerprint
 		// A deferred refund has one counterparty. As for a hold with several legs, it is that of the key's first leg.
 		legs := command.DecodeKeyLegs(cause.Legs)
 		if len(legs) > 0 {

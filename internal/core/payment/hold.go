@@ -235,6 +235,9 @@ func (s *State) returnAmount(debited *debit, amount int64, version uint64, lastR
 		return version, balance
 	default:
 		digest := outcome.Digest{Identity: outcome.BuildRefundIdentity(version, debited.KeyHash), RequestMs: outcome.Retained}
+		if debited.isDeferredCredit() {
+			digest.Fingerprint = deferredCreditFingerprint
+		}
 		retryMs := min(max(2*lastRetryMs, minRefundRetryMs), maxRefundRetryMs)
 		deferred := &hold{debit: debit{Digest: digest, From: debited.From, Amount: amount}, timeoutMs: retryMs}
 		if s.legacy == nil {

@@ -18,6 +18,8 @@ import (
 type RestoreStatus interface {
 	IsRestoring() bool
 	IsRestored() bool
+	// MayPrecedeRestore reports whether the write with version may be one of a cluster whose backup was restored.
+	MayPrecedeRestore(version uint64) bool
 }
 
 // State is not safe for concurrent use; its views are.

@@ -32,7 +32,8 @@ func (s *State) mayBeClosedHold(resolve *command.Command, digest outcome.Digest,
 	case resolve.HasIdempotencyKey():
 		return s.outcomes.IsBelowSentHorizon(resolve.FirstSentMs)
 	}
-	return s.mayHaveLostClosing(digest)
+	// A backup can have the outcome of a future request ID without its closing.
+	return s.outcomes.MayHaveForgottenClosing(digest.RequestMs) || s.restore.MayPrecedeRestore(first.Version)
 }
 
 // YieldUnmarkedHolds yields the section of NoteUnmarkedHolds.

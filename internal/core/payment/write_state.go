@@ -56,7 +56,7 @@ func (s *State) FindWriteState(resolve *command.Command, check command.Check) (a
 // hasDeferredRefund reports whether money of the write that resolve names waits to return to its key.
 func (s *State) hasDeferredRefund(resolve *command.Command, keyHash uint64) bool {
 	for _, refund := range s.holds.refundsByKey.IterateItems(keyHash, ledger.Position{}) {
-		if bytes.Equal(refund.From, resolve.Key) && new(refund.getOrigin()).HasIdentityOf(resolve) {
+		if !refund.isDeferredCredit() && bytes.Equal(refund.From, resolve.Key) && new(refund.getOrigin()).HasIdentityOf(resolve) {
 			return true
 		}
 	}
