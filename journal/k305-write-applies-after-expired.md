@@ -19,4 +19,5 @@ A plain `Capture` or `Void` of a lost hold still stores nothing: its error settl
 
 **Cost.** About 50 bytes for each such `Resolve`, which count against a full shard's 1,024 cancellations. A lost write that was resolved needs a new identity. A write that has a record pays two comparisons.
 
-**Tests.** `forgetting_test.go` in `outcome` covers eight kinds of write with three kinds of identity. The simulator's oracle, and the random schedule in `retention_test.go`, fail on a write that applies after `expired`. `mutants_forgetting_test.go`.
+**Tests.** `forgetting_test.go` in `outcome` covers eight kinds of write with three kinds of identity. `mutants_forgetting_test.go`.
+The simulator's oracle fails on a write that applies after `expired`. But the simulator restores no backup, and 3,500 seeds without the fix did not reach the case, so only the scripted tests show it.

@@ -21,5 +21,5 @@ Any other upgraded cluster keeps every key until its operator sets the requireme
 
 **Remainder.** Until the raise, a key that was already forgotten can apply again: the log of version 5 must keep its effect.
 
-**Tests.** `forgetting_test.go` in `engine` and `outcome`. The simulator used to send no undated write under a finite retention without the requirement, and now does. `mutants_forgetting_test.go`.
+**Tests.** `forgetting_test.go` in `engine` and `outcome`. The simulator used to send no undated write under a finite retention without the requirement, and now does: without the two rules, seed 8 fails. `mutants_forgetting_test.go`.
 The engine's tests of expiry now set the requirement after their undated write, and one that expected the second debit expects the refusal.
