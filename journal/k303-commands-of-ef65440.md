@@ -25,3 +25,6 @@ The `status` of `ef65440` sends no version, and its request has the same fields 
 **Cost.** A cluster of `cc1d362a` must end its use of the old forms before its upgrade. `--max-protocol-version 4` is gone, and with it the test that restored old backups into a new cluster of version 4.
 
 **Tests.** `TestRefusedReleaseIsUpgradedByStoppingAllNodes`, `TestNewClusterRefusesOldFormsOnEveryPath`, `TestBackupNeverHasEarlierFormatThanItsShard`, `TestMemberThatFetchesTheArchiveIsNotReady`.
+
+**A gap**, found by an independent model-run test of the upgrade. The fix relied on the refusal of the map. In a mixed cluster, a node of `cc1d362a` serves the map and the snapshot, and an upgraded node then served
+the `export` of `ef65440`, whose rows lack the held money. A node now refuses every `ReadShard` without `format_version`, which `TestBackupNeverHasEarlierFormatThanItsShard` checks.

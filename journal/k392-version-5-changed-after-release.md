@@ -13,3 +13,6 @@ Behind that, the two would have applied every hold differently.
 A node encodes each page of changes again for a client of version 5. The request path has a few more comparisons.
 
 **Tests.** `TestLogsOfVersion5ReplayAsReleased` with the mutants in `mutants_version6_test.go`, the fixture `payments-5`, and the upgrade tests, which now start from `cc1d362a`.
+
+**A gap**, found by an independent model-run test of the upgrade. The fix of K311 added the state `refund_deferred`, gated only on the shard's version. After the raise, a client of `cc1d362a` reported it as `state(10)`.
+`voided` would repeat K311, and `pending` means that a payment may still apply. So a node answers such a client `unavailable`, as a shard of version 5 does. `TestReleasedClientGetsNoUnknownLookupState` shows it.

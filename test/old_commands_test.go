@@ -1,8 +1,10 @@
 package test
 
 import (
+	"math"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -34,5 +36,23 @@ func TestReleasedCommandsAreRefusedOnlyWhereTheirResultIsWrong(t *testing.T) {
 	output, exitCode := c.runExecutable(c.getReleasedBuild().binaryPath, "history", "payer", "--json", "--endpoints", c.Endpoints[0])
 	if exitCode != 0 || !strings.Contains(output, "checkout") || !strings.Contains(output, "-7") {
 		t.Errorf("the released history exited with %d and printed %q, expected the payment with two legs", exitCode, output)
+	}
+}
+
+func TestReleasedClientGetsNoUnknownLookupState(t *testing.T) {
+	c := startCluster(t, 5, 5)
+	for _, key := range []string{"payer", "payee"} {
+		requireNoError(t, c.runCommand("add", key, "100", "--create"))
+	}
+	requireNoError(t, c.runCommand("hold", "payer", "payee", "10", "--hold-timeout=1h", "--idempotency-key=order"))
+	requireNoError(t, c.runCommand("put", "payer", strconv.Itoa(math.MaxInt64), "--overwrite"))
+	requireNoError(t, c.runCommand("void", "payer", "--idempotency-key=order"))
+	c.waitForOutput("refund_deferred", "lookup", "payer", "--idempotency-key=order")
+
+	// The command retries until its timeout, and its last attempt can end without an answer. So only the exit code is certain.
+	const exitUnavailable = 4
+	output, exitCode := c.runExecutable(c.getReleasedBuild().binaryPath, "lookup", "payer", "--idempotency-key=order", "--timeout=2s", "--endpoints", c.Endpoints[0])
+	if exitCode != exitUnavailable {
+		t.Errorf("the released lookup exited with %d and printed %q, expected exit code %d", exitCode, output, exitUnavailable)
 	}
 }

@@ -137,7 +137,7 @@ type ReadShardRequest struct {
 	ReadsSuspensions bool `protobuf:"varint,8,opt,name=reads_suspensions,json=readsSuspensions,proto3" json:"reads_suspensions,omitempty"`
 	// The caller reads the records of protocol version 4. Without that, ReadShard refuses a shard that has any.
 	ReadsSecrets bool `protobuf:"varint,9,opt,name=reads_secrets,json=readsSecrets,proto3" json:"reads_secrets,omitempty"`
-	// The format version of the backup that the caller writes, or 0 for version 4. The node sends no record that needs a later one.
+	// The format version of the backup that the caller writes; 0 is refused. The node sends no record that needs a later one.
 	FormatVersion uint32 `protobuf:"varint,10,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// The highest format version that the caller can write, or 0 below version 6. It exceeds format_version while the caller's map is older.
 	MaxFormatVersion uint32 `protobuf:"varint,11,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`

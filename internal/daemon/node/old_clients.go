@@ -27,6 +27,15 @@ func keepZeroMinimum(request *command.Command, body []byte, senderVersion protoc
 	command.AddEncodedFlags(body, flags)
 }
 
+// convertResultToVersion5 returns the answer to a command of kind for a client of protocol version 5. Such a client has no
+// name for command.StateRefundDeferred, and each state that it knows would be wrong. So it is refused, as by a shard of version 5.
+func convertResultToVersion5(kind command.Kind, result *command.Result) *command.Result {
+	if kind == command.Lookup && result.Status == command.StatusOK && result.GetLookupAnswer().State == command.StateRefundDeferred {
+		return buildRefusal(command.StatusUnavailable, "the payment's money waits as a deferred refund, a state that needs a client of protocol version 6")
+	}
+	return result.OmitLegs(kind)
+}
+
 // buildOldFormRefusal answers a request with command.SessionOldForm. A frontend of this release names the one form itself.
 func buildOldFormRefusal() *command.Result {
 	return buildRefusal(command.StatusInvalid, "the request has a form from before api_version 5: call Hold to open a hold, "+

@@ -23,6 +23,7 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/frontend/proxy"
 	"bunting.example/wqkv/internal/network/security"
 	"bunting.example/wqkv/internal/network/transport"
@@ -173,7 +174,7 @@ func TestEveryMethodNeedsItsGrantOnEveryPath(t *testing.T) {
 	}
 
 	rows, err := wqkvv1connect.NewSnapshotsClient(writer.caller.httpClient, writer.caller.url, connect.WithGRPC()).
-		ReadShardRows(t.Context(), connect.NewRequest(&wqkvv1.ReadShardRequest{Shard: 1, Prefix: "in/"}))
+		ReadShardRows(t.Context(), connect.NewRequest(&wqkvv1.ReadShardRequest{Shard: 1, Prefix: "in/", FormatVersion: uint32(protocol.Latest)}))
 	requireNoError(t, err)
 	if rows.Receive() || connect.CodeOf(rows.Err()) != connect.CodePermissionDenied {
 		t.Errorf("the rows of a shard without the grant of export gave %v, expected permission_denied", rows.Err())

@@ -20,14 +20,17 @@ func checkCallerFormat(view *kv.View, request *wqkvv1.ReadShardRequest, isComple
 	// An old command retries every other code.
 	const code = connect.CodePermissionDenied
 	version := uint32(view.GetVersion())
-	// Commit ef65440 sends neither field, and its map is refused. Commit cc1d362a sends only the first.
+	// Commit ef65440 sends neither field, and commit cc1d362a only the first.
 	maxFormatVersion := max(request.FormatVersion, request.MaxFormatVersion, uint32(protocol.Oldest))
 	switch {
+	case request.FormatVersion == 0:
+		// During an upgrade, such a command still gets its map and its snapshot from a node of commit cc1d362a.
+		return newError(code, "format_version is 0: a backup or export by this older wqkv could lack records, or the money that is held or in transit; %s", remedy)
 	case maxFormatVersion < version && isComplete:
 		return newError(code, "the cluster is at protocol version %d, whose records a backup by this older wqkv would lack or mislabel; %s", version, remedy)
 	case maxFormatVersion < version && view.HasLedgerState():
 		return newError(code, "an export by this older wqkv would lack the accounts and the payments in progress, and so would its import; %s", remedy)
-	case isComplete && max(request.FormatVersion, uint32(protocol.Version4)) < version:
+	case isComplete && request.FormatVersion < version:
 		// The command repeats the request with its next map.
 		return newError(connect.CodeUnavailable, "the cluster has been raised to protocol version %d, and the request is for format version %d", version, request.FormatVersion)
 	}

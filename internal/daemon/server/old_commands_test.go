@@ -33,6 +33,9 @@ func TestBackupNeverHasEarlierFormatThanItsShard(t *testing.T) {
 	expectCode(isBackup, 4, 0, repeated)
 	expectCode(isBackup, 4, 6, repeated)
 	expectCode(isBackup, 5, 0, accepted)
+	expectCode(isBackup, 0, 0, refused)
+	expectCode(isExport, 0, 0, refused)
+	expectCode(isExport, 4, 0, accepted)
 
 	shard.Execute(command.SetVersionArguments{Version: protocol.Version6}.BuildCommand())
 	expectCode(isBackup, 5, 0, refused)
