@@ -107,4 +107,4 @@ Reservations can refuse each other. With 2,000 concurrent payments that each nee
 - A shard that loses committed entries is not detected, as it is by a link. A further payer's part of a closed hold can then stay held, and no command releases it.
   That takes a fault beyond the promises, so [the guarantees](../docs/guarantees.md#6-at-most-once) state it as a limit.
 - A link's credit that only a reservation refuses is resent. If the shard that made the reservation is down, that credit can stall its whole link until the shard returns.
-  That is [known issue](../README.md#known-issues) K244. The source treats the refusal like silence. Counting it as progress would not be enough: the credit also pins the link's floor, so the link is full 8,192 transfers later.
+  That was K244, which is [fixed](k244-reserved-credit-stalls-link.md). The source treats the refusal like silence. Counting it as progress would not be enough: the credit also pins the link's floor, so the link is full 8,192 transfers later.

@@ -111,8 +111,8 @@ func init() {
 			testPackage: "core/ledger", testName: "TestPlainKeyHasNoAssetUntilDefaultIsSet",
 		},
 		{
-			name: "link_credit_stores_reservation", file: "core/payment/inbox.go",
-			original:    "reason == command.ReasonReserved",
+			name: "link_credit_stores_reservation", file: "core/payment/transfer.go",
+			original:    "delivery.Reason == command.ReasonReserved",
 			replacement: "false",
 			testPackage: "core/ledger", testName: "TestReservationRefusesAndStoresNothing",
 		},
@@ -174,7 +174,7 @@ func init() {
 			name: "next_leader_ignores_decisions", file: "core/coordinator/completion.go",
 			original:    "\tc.adoptDecisions(state)\n",
 			replacement: "",
-			testPackage: "core/engine", testName: "TestNextLeaderFinishesDecision",
+			testPackage: "core/coordinator", testName: "TestBacklogOfOneDestinationDelaysNoOther",
 		},
 		{
 			name: "finish_lacks_snapshot_number", file: "core/coordinator/completion.go",

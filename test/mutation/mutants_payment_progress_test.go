@@ -50,6 +50,16 @@ func init() {
 			original: " || s.isConverting(keyHash)", replacement: "",
 			testPackage: "core/engine", testName: "TestRefusedConversionMovesPaymentsOffLinks",
 		},
+		{
+			name: "reserved_sequence_is_credited_later", file: "core/payment/inbox.go",
+			original: "if *answer == 0 {", replacement: "if *answer == 0 || answer.getReason() == command.ReasonReserved {",
+			testPackage: "core/ledger", testName: "TestReservationRefusesAndStoresNothing",
+		},
+		{
+			name: "requeued_transfer_keeps_floor", file: "core/payment/transfer.go",
+			original: "\ts.raiseFloor(refused.Destination)\n\treturn requeued", replacement: "\treturn requeued",
+			testPackage: "core/engine", testName: "TestReservedCreditBlocksNoOtherTransfer",
+		},
 	} {
 		added.testPackage = cmp.Or(added.testPackage, "core/coordinator")
 		mutants = append(mutants, added)

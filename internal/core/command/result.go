@@ -93,7 +93,7 @@ const (
 	ReasonDestinationCreditsBlocked
 	ReasonDestinationAccountClosed
 	ReasonDestinationAboveMaxBalance
-	// ReasonReserved answers a Prepare that fits only without the key's other postings. It is never stored, and reaches no client.
+	// ReasonReserved answers a Prepare or a Credit that fits only without the key's other postings. It is no outcome, and reaches no client.
 	ReasonReserved
 )
 

@@ -186,9 +186,17 @@ func TestReservationRefusesAndStoresNothing(t *testing.T) {
 	collectVotes(t, c, further, true)
 	collectVotes(t, c, kvtest.BuildPayment("c", 0, leg("alice", "shop", 40)), true)
 	c.ExpectOutcome(kvtest.BuildPayment("link", 0, leg("plain", "shop", 40)), "transfer_pending")
-	c.ExpectOutcome(c.BuildCredit(c.ListTransfers()[0]), "balance_reserved")
+	refused := c.ListTransfers()[0]
+	credit := c.BuildCredit(refused)
+	answer := c.ExpectOutcome(credit, "reserved")
 	c.InquirePostings()
+	expectResult(t, c.SettleTransfer(refused, answer), "transfer_pending")
+	reloadShards(c)
+	c.ExpectOutcome(credit, "reserved") // a delayed copy must not be credited beside the new sequence
+	c.SettleTransfer(refused, answer)
+	c.ExpectValues("shop", "0", "plain", "60")
 	c.DeliverTransfers()
+	c.ExpectOutcome(kvtest.BuildPayment("link", 0, leg("plain", "shop", 40)), "applied")
 	c.ExpectPayment(own, "applied")
 	c.ExpectPayment(further, "applied")
 	c.ExpectValues("bob", "18", "shop", "40", "plain", "60")

@@ -10,7 +10,6 @@ import (
 
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/history"
-	"bunting.example/wqkv/internal/core/ledger"
 	"bunting.example/wqkv/internal/core/outcome"
 )
 
@@ -67,10 +66,6 @@ func (s *State) ApplyCredit(request *command.Command, keyHash, version, snapshot
 	if *answer == 0 {
 		location := s.keys.FindKey(keyHash, request.Key)
 		balance, reason := s.ledger.EvaluateLinkCredit(&location, request.Credit.Amount)
-		if reason == command.ReasonReserved {
-			ledger.RefuseReserved(result) // the reservation may be aborted, so the source sends the credit again
-			return
-		}
 		if reason == command.ReasonNone {
 			cause := history.Cause{Kind: history.KindTransferIn, Amount: request.Credit.Amount}
 			cause.Counterparty, cause.Origin = request.GetCreditOrigin()

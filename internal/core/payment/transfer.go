@@ -6,6 +6,9 @@ package payment
 //	destination:  Credit adds the amount or refuses it, and remembers which. A repeat gets the same answer.
 //	source:       Settle, or Refund after a refusal, records the outcome and frees the sequence.
 //
+// A reservation may be aborted, so the answer command.ReasonReserved is final only for its sequence. Its Refund returns
+// nothing, and moves the transfer to the link's next sequence, so that the floor can pass it.
+//
 // Invariants, for each link:
 //   - The outbox has every transfer from its floor on that is not settled.
 //   - The inbox has the answer to every Credit from its floor on, and applies none below it.
@@ -333,11 +336,15 @@ func (s *State) settleBatch(deliveries []command.Delivery) {
 	}
 }
 
-// ApplyRefund answers with the outcome of the transfer.
+// ApplyRefund answers with the outcome of the transfer, or reports it as pending under its new sequence.
 func (s *State) ApplyRefund(delivery command.Delivery, keyHash, version uint64, result *command.Result) {
 	refused := s.FindTransfer(delivery.Peer, delivery.Sequence)
 	if refused == nil || refused.KeyHash != keyHash {
 		result.SetError(command.StatusUnknown, "another leader has settled the transfer")
+		return
+	}
+	if delivery.Reason == command.ReasonReserved {
+		s.reportPending(s.requeueTransfer(refused), RelationSame, result)
 		return
 	}
 	first := outcome.First{Fingerprint: refused.Fingerprint, Reason: delivery.Reason}
@@ -347,6 +354,16 @@ func (s *State) ApplyRefund(delivery command.Delivery, keyHash, version uint64, 
 	s.finishTransfer(refused, first, delivery.IsUnanswered)
 	s.raiseFloor(refused.Destination)
 	first.FillResult(result)
+}
+
+// requeueTransfer requires that the destination has committed a refusal of the sequence of refused, and that refused is shared,
+// since the result uses its keys. Only an account refuses so, and no log of protocol version 5 has one.
+func (s *State) requeueTransfer(refused *Transfer) *Transfer {
+	s.transit.removeTransfer(refused)
+	s.transit.setStalled(refused.Destination, false)
+	requeued := s.transit.addTransfer(refused.debit, refused.Destination)
+	s.raiseFloor(refused.Destination)
+	return requeued
 }
 
 func (s *State) finishTransfer(finished *Transfer, first outcome.First, isUnanswered bool) {

@@ -13,6 +13,7 @@ import (
 
 	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/ledger"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
 )
@@ -87,8 +88,13 @@ func (s *Shard) proposeChange(admitted request, write *command.Command, body []b
 
 // checkDestination returns the refusal of a debit for the key to, or the zero Result.
 func (s *Shard) checkDestination(to []byte) command.Result {
-	id := command.FindDataShard(command.HashKey(to), s.env.DataShardCount)
+	toHash := command.HashKey(to)
+	id := command.FindDataShard(toHash, s.env.DataShardCount)
 	switch {
+	case s.deliveries.reservedCounts[toHash] >= maxReservedDeliveries:
+		var refusal command.Result
+		ledger.RefuseReserved(&refusal)
+		return refusal
 	case s.isLinkOverloaded(id):
 		return command.Result{Status: command.StatusExhausted, Refusal: command.RefusalQueueFull, Message: "the shard of `to` is overloaded: too many credits wait for it"}
 	case id == s.GetShard() || s.deliveries.hasOpenDelivery(id) || !s.isDestinationSuspect(id):

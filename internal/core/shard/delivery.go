@@ -65,6 +65,7 @@ type delivery struct {
 	isInherited bool
 	// isCongested passes the credit's mark on to the callers, since they alone can slow the transfers to a busy shard.
 	isCongested bool
+	reservation reservationWait
 	waiters     []waiter
 	// firstWaiter is the array of waiters until there are several.
 	firstWaiter [1]waiter
@@ -106,6 +107,8 @@ type deliveries struct {
 	stalledCount int
 	// snapshotNumber is the highest in the answers so far.
 	snapshotNumber uint64
+	// reservedCounts counts the deliveries that wait for a reservation by the hash of their payee, as of the last tick.
+	reservedCounts map[uint64]int
 	// stampMs is that of the term's last Stamp, or 0.
 	stampMs int64
 }
@@ -230,6 +233,8 @@ func (s *Shard) CompleteCredit(result CreditResult) {
 		if s.reportCredited(sent); wasStalled && s.canProposeChange() {
 			s.proposeSettlements([]*delivery{sent})
 		}
+	case sent.refusal == command.ReasonReserved:
+		sent.reservation.noteRefusal(s.env.Now)
 	case s.canProposeChange():
 		s.proposeRefund(sent)
 	}
@@ -253,6 +258,7 @@ func (s *Shard) proposeRefund(refused *delivery) {
 func (s *Shard) tickDeliveries(store *kv.Store) {
 	d := &s.deliveries
 	d.stalledCount = 0
+	d.reservedCounts = nil
 	if len(d.list) == 0 && store.GetPayments().CountTransfers() == 0 {
 		return
 	}
@@ -274,6 +280,7 @@ func (s *Shard) tickDeliveries(store *kv.Store) {
 	canPropose, hasDispute := s.canProposeChange(), false
 	for _, tracked := range d.list {
 		s.expireWaiters(tracked)
+		d.countReserved(tracked)
 		switch {
 		case tracked.state <= deliveryInFlight:
 			if tracked.state == deliveryQueued && s.env.CreditResendBudget > 0 {
@@ -287,6 +294,7 @@ func (s *Shard) tickDeliveries(store *kv.Store) {
 		case tracked.state == deliveryDisputed:
 			hasDispute = true
 		case tracked.state != deliveryAnswered || !canPropose:
+		case tracked.refusal == command.ReasonReserved && s.env.Now < tracked.reservation.requeueAt:
 		case tracked.refusal != command.ReasonNone:
 			s.proposeRefund(tracked)
 		default:

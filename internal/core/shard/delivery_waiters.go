@@ -48,7 +48,11 @@ func (s *Shard) reportRefund(payload []byte) {
 	if refund.Decode(payload) == nil {
 		delivery := refund.GetRefund().Delivery
 		refunded := s.deliveries.findDelivery(deliveryID{delivery.Peer, delivery.Sequence})
-		if refunded != nil {
+		switch {
+		case refunded == nil:
+		case s.env.result.Refusal == command.RefusalTransferPending:
+			s.continueDelivery(refunded)
+		default:
 			s.answerWaiters(refunded, func(payment.Relation, *command.Result) {})
 		}
 	}

@@ -114,6 +114,12 @@ func (o *shardOracle) followLedgerEntry(request *command.Command, result *comman
 		o.followLedgerCredit(target, request, result)
 	case command.Refund:
 		delivery := request.GetRefund().Delivery
+		if delivery.Reason == command.ReasonReserved {
+			if result.Status.IsDefinite() {
+				failf("final rejection: a transfer from %s has an outcome, although only a reservation has refused its credit", request.Key)
+			}
+			break
+		}
 		o.followLedgerRefund(c.deliveries[ledgerDelivery{paymentLink{o.id, delivery.Peer}, delivery.Sequence}], delivery.Reason)
 	}
 	if request.Kind.NeedsShardCount() || request.Kind.IsPaymentStep() || request.Kind == command.CreateAccount {
@@ -289,10 +295,11 @@ func (o *shardOracle) followLedgerCredit(target *ledgerKey, request *command.Com
 		return
 	}
 	o.cluster.deliveries[ledgerDelivery{paymentLink{delivery.Peer, o.id}, delivery.Sequence}] = subject
+	if result.Reason == command.ReasonReserved {
+		o.cluster.count("ledger credit: reserved")
+		return
+	}
 	if result.Status == command.StatusRejected {
-		if result.Reason == command.ReasonReserved {
-			failf("final rejection: %s has stored the answer to a credit that only a reservation refuses", target.name)
-		}
 		subject.linkPhase = phaseRefused
 		target.checkRejection(result.Reason, request.Credit.Amount)
 		return
