@@ -29,6 +29,7 @@ So `AddNodes` could fail with no fault at all. The command line repeats the call
 | A timeout of 1 s had to outlast a test's set-up | The set-up is repeated with a longer timeout if it was late. The assertions are the same |
 | A mutant's fault run lasted 2 s, however few operations a starved cluster did | It lasts 8,000 operations |
 | The same test kept the new node running, which could join a table and pass it to the old copy | The copy runs alone, and the test gives it the map |
+| `Init` asked a node that was still opening its directory, for 2 s. Four tests failed so at a load average of 180 | `startNode` waits for the first response |
 | Mutants starved the other tests | [They run last](k390-ci-fills-the-disk.md) |
 
 The sleeps in `stalls_test.go`, `anonymous_test.go` and `TestIdleNodeNoticesDeletedDataDirectory` stay: one that is too short makes its test less sensitive, and cannot fail it.

@@ -64,7 +64,21 @@ func startNode(t testing.TB, config Config, clientTLS *tls.Config) *testNode {
 		}
 	})
 	t.Cleanup(node.stop)
+	waitForFirstResponse(t, node.address)
 	return node
+}
+
+// waitForFirstResponse returns once the node has opened its directory, or has failed. Its listener queues connections until
+// then, so on a busy disk the 2 s of another node's query could end first. The response does not matter: with TLS it is an error.
+func waitForFirstResponse(t testing.TB, address string) {
+	connection, err := net.Dial("tcp", address)
+	if err != nil {
+		return // Run has returned, which stop reports
+	}
+	defer connection.Close()
+	requireNoError(t, connection.SetDeadline(time.Now().Add(waitTimeout)))
+	_, _ = io.WriteString(connection, "GET /healthz HTTP/1.0\r\n\r\n")
+	_, _ = connection.Read(make([]byte, 1))
 }
 
 func connectNode(t testing.TB, config Config, clientTLS *tls.Config) *testNode {
