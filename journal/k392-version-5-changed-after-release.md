@@ -16,3 +16,8 @@ A node encodes each page of changes again for a client of version 5. The request
 
 **A gap**, found by an independent model-run test of the upgrade. The fix of K311 added the state `refund_deferred`, gated only on the shard's version. After the raise, a client of `cc1d362a` reported it as `state(10)`.
 `voided` would repeat K311, and `pending` means that a payment may still apply. So a node answers such a client `unavailable`, as a shard of version 5 does. `TestReleasedClientGetsNoUnknownLookupState` shows it.
+
+The same test ran the scripts of other bugs with the commands of `cc1d362a` against nodes of version 6. Two corrections are partly in the command, so their bugs returned.
+After its `restore` of a backup with a dropped file, a resend applied twice (K307). The repeat of its `import --create-absent` recreated a closed account (K312).
+A node cannot complete either request: it lacks the backup's catalogs, and the run has no record. So it refuses both at version 6, at the cost of one comparison in each request.
+`TestReleasedRestoreIsRefusedAtVersion6` and `TestReleasedCommandsAreRefusedOnlyWhereTheirResultIsWrong` show it.

@@ -22,7 +22,10 @@ func TestReleasedCommandsAreRefusedOnlyWhereTheirResultIsWrong(t *testing.T) {
 	c := startCluster(t, 5, 5)
 	path := filepath.Join(c.directory, "accounts.csv")
 	requireNoError(t, os.WriteFile(path, []byte("key,balance\npayer,100\npayee,0\nfees,0\n"), 0o600))
-	c.expectReleasedCommand("", "import", path, "--expect-rows=3", "--expect-sum=100", "--create-absent", "--overwrite")
+	for _, flag := range []string{"--create-absent", "--recreate-deleted"} {
+		c.expectReleasedCommand("could create a key that a client has deleted", "import", path, "--expect-rows=3", "--expect-sum=100", flag)
+	}
+	c.expectReleasedCommand("", "import", path, "--expect-rows=3", "--expect-sum=100", "--overwrite")
 	c.expectReleasedCommand("", "hold", "payer", "payee", "1", "--hold-timeout=1h", "--idempotency-key=order")
 	c.expectReleasedCommand("", "export")
 	c.expectReleasedCommand("would lack or mislabel", "backup", filepath.Join(c.directory, "refused"))
@@ -55,4 +58,17 @@ func TestReleasedClientGetsNoUnknownLookupState(t *testing.T) {
 	if exitCode != exitUnavailable {
 		t.Errorf("the released lookup exited with %d and printed %q, expected exit code %d", exitCode, output, exitUnavailable)
 	}
+}
+
+func TestReleasedRestoreIsRefusedAtVersion6(t *testing.T) {
+	old := startReleasedCluster(t, 5, 5)
+	requireNoError(t, old.runCommand("add", "payer", "100", "--create"))
+	directory := filepath.Join(old.directory, "backup")
+	old.expectReleasedCommand("", "backup", directory)
+
+	old.Config.BinaryPath = binaryPath
+	restored := old.startRestoreTarget(old.Nodes...)
+	restored.expectReleasedCommand("could let a resend apply twice", "restore", directory)
+	requireNoError(t, restored.runCommand("restore", directory))
+	requireNoError(t, checkBalance(t.Context(), restored.openClient(), "payer", 100))
 }

@@ -27,6 +27,21 @@ func keepZeroMinimum(request *command.Command, body []byte, senderVersion protoc
 	command.AddEncodedFlags(body, flags)
 }
 
+// checkOldCommand returns a refusal, or nil. At protocol version 6 it refuses the two requests of an older command in which
+// that command applies a rule that has since been corrected: a restore computes its horizons, and an import tracks its run.
+func checkOldCommand(request *command.Command, senderVersion protocol.Version, clusterMap *placement.Map) *command.Result {
+	const remedy = "upgrade the command to use the nodes' release"
+	switch {
+	case senderVersion >= protocol.Version6 || !clusterMap.Supports(protocol.Version6):
+		return nil
+	case request.Kind == command.Restore:
+		return buildRefusal(command.StatusInvalid, "a restore by this older wqkv could let a resend apply twice; %s", remedy)
+	case request.Kind == command.Import && request.Import.Absent == command.AbsentAlwaysCreated:
+		return buildRefusal(command.StatusInvalid, "--create-absent and --recreate-deleted of this older wqkv could create a key that a client has deleted since the import first ran; %s", remedy)
+	}
+	return nil
+}
+
 // convertResultToVersion5 returns the answer to a command of kind for a client of protocol version 5. Such a client has no
 // name for command.StateRefundDeferred, and each state that it knows would be wrong. So it is refused, as by a shard of version 5.
 func convertResultToVersion5(kind command.Kind, result *command.Result) *command.Result {
