@@ -210,3 +210,21 @@ func TestJoinerIsNotChosenBeforeItHasReportedItsRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestSearchForLostFilesIsNotThrottled(t *testing.T) {
+	const fileCount = 4
+	c := startClusterWithFiles(t, fileCount, func(options *engine.Options) { options.Archive.CopyBytesPerSecond = 1 })
+	c.crash(allNodes...)
+	for _, id := range allNodes {
+		c.removeFiles(id)
+		c.start(id)
+	}
+	c.waitForRecovery(allNodes...)
+	c.Advance(3 * time.Second)
+	for _, id := range allNodes {
+		status := c.getStatus(id).Archive
+		if status.IsFetching || len(status.UnavailableFiles) != fileCount {
+			t.Errorf("node %d has IsFetching %v and %d unavailable files, expected false and %d", id, status.IsFetching, len(status.UnavailableFiles), fileCount)
+		}
+	}
+}

@@ -42,7 +42,16 @@ type fetchLimiter struct {
 type fetchRate struct{ nextAt time.Duration }
 
 func (r *fetchRate) noteFetch(now time.Duration, fetched *archive.Descriptor, bytesPerSecond int64) {
-	r.nextAt = max(r.nextAt, now-copyBurst) + time.Duration(fetched.GetFileBytes()*int64(time.Second)/bytesPerSecond)
+	r.nextAt = max(r.nextAt, now-copyBurst) + computeFetchDuration(fetched, bytesPerSecond)
+}
+
+// refundFetch reverts a noteFetch with the same arguments.
+func (r *fetchRate) refundFetch(fetched *archive.Descriptor, bytesPerSecond int64) {
+	r.nextAt -= computeFetchDuration(fetched, bytesPerSecond)
+}
+
+func computeFetchDuration(fetched *archive.Descriptor, bytesPerSecond int64) time.Duration {
+	return time.Duration(fetched.GetFileBytes() * int64(time.Second) / bytesPerSecond)
 }
 
 // isMergeOutput reports whether a merge waits for the node's copy of candidate.
@@ -218,6 +227,11 @@ func (s *Shard) startFetch(missing *file, source quorum.NodeID, isOld bool) {
 		limiter.sources = slices.Delete(limiter.sources, index, index+1)
 		if isOld {
 			limiter.oldCount--
+		}
+		// Readiness waits for the first round of each file, and a source without it sends no content. Later rounds stay throttled.
+		_, isDamage := errors.AsType[*archive.DamageError](err)
+		if isOld && isDamage && !missing.isUnavailable {
+			limiter.oldRate.refundFetch(missing.descriptor, s.node.options.CopyBytesPerSecond)
 		}
 		s.hasInput = true
 		s.noteFetchResult(missing, source, err)

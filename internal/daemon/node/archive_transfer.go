@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"strconv"
 	"sync"
@@ -113,7 +114,8 @@ func (n *Node) serveArchiveFile(writer http.ResponseWriter, request *http.Reques
 		return content.Read(dst)
 	}), buffer[:])
 	_, isDamage := errors.AsType[*archive.DamageError](err)
-	if err != nil && !isDamage {
+	// A short response tells the peer that this copy is bad. Unlike a shortage, a missing permission lasts, and the peer's readiness waits for that answer.
+	if err != nil && !isDamage && !errors.Is(err, fs.ErrPermission) {
 		panic(http.ErrAbortHandler)
 	}
 }

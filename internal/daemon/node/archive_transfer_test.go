@@ -99,6 +99,7 @@ func TestFetchTellsBadCopyFromFailedPeer(t *testing.T) {
 		"no file":           {isDeleted: true, expectedDamage: true},
 		"truncated file":    {readErr: io.EOF, expectedDamage: true},
 		"unreadable sector": {readErr: &archive.DamageError{Cause: syscall.EIO}, expectedDamage: true},
+		"no permission":     {readErr: syscall.EACCES, expectedDamage: true},
 		"no descriptor":     {readErr: syscall.EMFILE},
 	} {
 		t.Run(name, func(t *testing.T) {
