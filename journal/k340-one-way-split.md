@@ -50,6 +50,16 @@ One fast round and two flushes after the slow hop. Simulated write p99.9 in the 
 
 Only the row of 34 seeds has the two fixes above.
 
+**A slow uplink.** An independent model-run test of this fix delayed three of nine nodes by 800 ms toward the other six only, so their leaders kept a fast quorum and declined.
+They voted at 1.35 to 1.55 s, once they judged their side slow, and the votes arrived just after the ballot's deadline of 2 s. A slow member then won the next term, and was replaced in turn.
+An early ballot now stays open for 3 s. One delay is out of reach here: until the first late frame arrives, the leader's input is that of K340.
+
+| On processes, the median of four shards in one run | Longest write | Writes are slow for |
+|---|---|---|
+| Before K340's fix | 0.87 s | 1.09 s |
+| With a deadline of 2 s | 3.26 s | 4.69 s |
+| With 3 s | 1.47 s | 2.41 s |
+
 **Still possible.** A suspect member that cannot hear the leader either grants its early vote, and so raises its term. That costs one election, and takes two separate faults.
 
 **Tests.** `early_term_test.go` has the schedules, each with its mutant. `TestCutMinorityLeavesAWorkingLeaderItsTerm` and `TestMajorityReplacesALeaderThatCannotHearIt` run lasting and flapping cuts in the simulator.

@@ -39,7 +39,7 @@ func init() {
 		},
 		{
 			name: "ballot_has_no_deadline", file: "core/replica/slow_quorum.go",
-			original: " && r.env.Now-current.startedAt < lateVoteTimeout", replacement: "",
+			original: " && r.env.Now-current.startedAt < current.getLateVoteTimeout()", replacement: "",
 			testPackage: "core/replica", testName: "TestBallotWaitsForLateVotesWithinItsBound",
 		},
 		{

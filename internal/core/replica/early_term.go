@@ -13,6 +13,8 @@ package replica
 //   - It counts its own vote, and so can win, only after it has entered the term and flushed.
 
 import (
+	"time"
+
 	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -81,6 +83,14 @@ func (r *Replica) confirmEarlyBallot(term uint64) {
 
 func (r *Replica) hasEarlyBallot() bool { return r.role == candidate && r.election.ballot.isEarly }
 
+// getLateVoteTimeout applies from the start of the ballot, also after its confirmation.
+func (b *ballot) getLateVoteTimeout() time.Duration {
+	if b.earlyTerm != 0 {
+		return earlyBallotTimeout
+	}
+	return lateVoteTimeout
+}
+
 // prefersEarlyBallotTo reports that an early ballot is open, this replica's own or an announced one, and that node is a slow leader or rival.
 // Its entries or its vote request are then dropped: they would end the ballot just before the late votes arrive.
 func (r *Replica) prefersEarlyBallotTo(node quorum.NodeID) bool {
@@ -112,7 +122,7 @@ func (r *Replica) noteEarlyBallot(from quorum.NodeID, term uint64) {
 	}
 	r.becomeFollower(0)
 	r.election.earlyCandidate, r.election.announcedTerm = from, term
-	r.election.voteOpenUntil = r.env.Now + lateVoteTimeout
+	r.election.voteOpenUntil = r.env.Now + earlyBallotTimeout
 }
 
 // hasWorkingLeader reports that, as far as this replica can see, the shard commits quickly without a new leader.

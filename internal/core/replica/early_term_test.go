@@ -250,3 +250,51 @@ func TestMajorityTakesNoTableFromALeaderThatCannotHearIt(t *testing.T) {
 	}
 	c.Put(c.WaitForLeader(3, 4, 5), "new")
 }
+
+// Nodes 1, 4 and 5 are late only toward nodes 2 and 3. They decline the early ballot until they judge themselves slow.
+func TestEarlyBallotAwaitsVotersThatDeclinedAtFirst(t *testing.T) {
+	c := startCluster(t, majorityTable)
+	term := c.getStatus(2).Term
+	campaigns := c.suppressCampaigns(2)
+	held := c.deafenMinority()
+	c.Advance(200 * time.Millisecond)
+	campaigns.remove()
+	rivalRequests := c.record(filter{kind: replica.PreVote, from: nodeIDs{3}})
+	c.Advance(1200 * time.Millisecond)
+	if c.getStatus(1).Term != term {
+		t.Fatalf("node 1 has the status %+v, expected term %d", c.getStatus(1), term)
+	}
+	for _, id := range (nodeIDs{1, 4, 5}) {
+		c.nodes[id].staleEchoNodes = nodeIDs{1, 2, 3, 4, 5}
+	}
+	c.Advance(time.Second)
+	held.deliverHop()
+	if status := c.getStatus(2); !status.IsLeader || status.Term != term+1 || len(rivalRequests.intercepted) != 0 {
+		t.Errorf("node 2 has the status %+v and node 3 has sent %d pre-votes, expected the leader of term %d and 0", status, len(rivalRequests.intercepted), term+1)
+	}
+}
+
+// Without a known leader or candidate, the late voters may be in an election of their own, and would all grant the early vote.
+func TestMinorityWithoutALeaderStartsNoEarlyBallot(t *testing.T) {
+	c := startCluster(t, majorityTable)
+	requests := c.record(filter{kind: replica.EarlyVote})
+	c.deafenMinority()
+	for _, id := range (nodeIDs{2, 3}) {
+		c.nodes[id].receive(&envelope{Message: replica.Message{Kind: replica.NotLeader, Term: c.getStatus(id).Term}, from: 1, to: id})
+	}
+	c.Advance(5 * time.Second)
+	if len(requests.intercepted) != 0 {
+		t.Errorf("the minority has sent %d early votes, expected 0", len(requests.intercepted))
+	}
+}
+
+func TestEarlyBallotHasADeadline(t *testing.T) {
+	c := startCluster(t, majorityTable)
+	c.suppressCampaigns(2)
+	held := c.delayMajority(protocol.Version6)
+	c.suppressCampaigns()
+	c.Advance(3 * time.Second)
+	if held.deliverHop(); c.getStatus(2).IsLeader {
+		t.Error("node 2 leads with votes that took over 3 s, expected an abandoned ballot")
+	}
+}

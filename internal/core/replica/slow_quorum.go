@@ -13,7 +13,7 @@ import (
 // A new attempt would need the same voters, and two more of their round trips. A rival ends it only if fast voters could decide the next.
 func (r *Replica) awaitsLateVotes() bool {
 	current := &r.election.ballot
-	return r.role == candidate && (!current.hasRival || r.LacksFastQuorum()) && r.env.Now-current.startedAt < lateVoteTimeout && r.members.voters.ReachesThreshold(quorum.Write, ^current.refused)
+	return r.role == candidate && (!current.hasRival || r.LacksFastQuorum()) && r.env.Now-current.startedAt < current.getLateVoteTimeout() && r.members.voters.ReachesThreshold(quorum.Write, ^current.refused)
 }
 
 // awaitsOtherCandidate keeps a voter from campaigning while its fast candidate waits for slow votes.

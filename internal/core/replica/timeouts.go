@@ -34,6 +34,8 @@ const (
 	maxRetryDoublings = 6
 	// lateVoteTimeout covers a slow round trip or two slow flushes. Like RoundTimeout, it bounds the disk losses that a ballot can span.
 	lateVoteTimeout = 2 * RoundTimeout
+	// earlyBallotTimeout adds the time in which late voters that are fast to each other judge themselves slow. They decline until then.
+	earlyBallotTimeout = lateVoteTimeout + RoundTimeout
 	// suspectCampaignDelay lets healthy members win before a slow one tries.
 	suspectCampaignDelay = 500 * time.Millisecond
 	// suspectRefusalDuration is how long a healthy member that campaigns refuses a slow competitor,
