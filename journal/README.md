@@ -23,7 +23,7 @@ An entry describes the code at the time when it was written, so its names and fi
 
 - An ID such as K16 names a bug. Its line in this index gives the symptom. Most are fixed, and [Known issues](../README.md#known-issues) lists those that are still open.
 - *Reverted* marks an entry whose code [was not kept](reverted-speed-work.md). The commits that such an entry cites, or a section named "Reverted additions", are not in the repository. *Superseded* marks an entry whose design a later one has replaced.
-- The four earlier releases are the commits `2b31e5e`, `8f30b3f`, `6a4e5e2` and `ef65440`, with protocol versions 1 to 4.
+- The five earlier releases are the commits `2b31e5e`, `8f30b3f`, `6a4e5e2`, `ef65440` and `cc1d362a`, with protocol versions 1 to 5.
 - A new entry gets one line in its subject below.
 
 ## Subjects
@@ -76,6 +76,7 @@ Bugs:
 - [K141](k141-removal-notice-to-self.md): A removed leader sent its removal notice to itself.
 - [K174](k174-limited-leader-without-successor.md): A limited leader without a successor accepted new data.
 - [K203](k203-simulated-shard-stays-in-recovery.md): A member that was removed and added again refused every state copy.
+- [k340-one-way-split](k340-one-way-split.md): K340 and K356. A minority that cannot hear the leader stops its shard.
 
 ## Health, planning and placement
 
@@ -138,6 +139,7 @@ Bugs:
 - [K204](k204-observed-voter-recovered-early.md): An observed voter recovered without the entries that supersede two processes.
 - [K205](k205-trusted-observed-voter.md): Two old disks hide writes beside a trusted voter that was stalled.
 - [K218](k218-suggested-command-lacked-a-flag.md): Three messages suggested `trust-disks` without `--rebooted`.
+- [k317-late-trust-grant](k317-late-trust-grant.md): K317. A grant of `trust-disks` acts after the command has failed.
 
 ## Storage and the state machine
 
@@ -197,6 +199,12 @@ Bugs:
 - [K215](k215-future-hold-reported-missing.md): A captured hold with a request ID from the future was reported as never opened.
 - [K221](k221-closing-at-expiry.md): A repeated closing denied a paid hold at the expiry of its record.
 - [K223](k223-slow-network-confirms-no-bound.md): Holds expire late after a crash on a slow network. *(superseded)*
+- [k305-write-applies-after-expired](k305-write-applies-after-expired.md): K305. A write applies after `Resolve` has answered `expired`.
+- [k306-late-resend-after-upgrade](k306-late-resend-after-upgrade.md): K306. An upgraded cluster applies a late resend again.
+- [k307-resend-after-drop-file](k307-resend-after-drop-file.md): K307. A resend applies twice after `recover drop-file`.
+- [k353-drop-of-file-from-fast-clocks](k353-drop-of-file-from-fast-clocks.md): K353. The drop of a file from fast clocks refuses new keyed writes.
+- [k376-keys-forgotten-after-unlimited](k376-keys-forgotten-after-unlimited.md): K376. Keys are forgotten at once after a change from `unlimited`.
+- [k402-zero-minimum-not-compared](k402-zero-minimum-not-compared.md): K402. `min_balance: 0` is in no fingerprint.
 
 ## Payments
 
@@ -219,6 +227,19 @@ Bugs:
 - [K80](k80-sparse-links.md): Settled transfers left memory that was quadratic in the shard count.
 - [K102](k102-debits-to-silent-destination.md): Transfers were debited long after their destination fell silent.
 - [K117](k117-reset-links-memory.md): `recover reset-links` allocated every possible link.
+- [k244-reserved-credit-stalls-link](k244-reserved-credit-stalls-link.md): K244. A credit that only a reservation refuses stalls its link.
+- [k308-capture-behind-uncommitted-hold](k308-capture-behind-uncommitted-hold.md): K308. A Capture behind its uncommitted Hold applied late.
+- [k309-capture-after-expires-at](k309-capture-after-expires-at.md): K309. A Capture applied after `expires_at` on slow links, and after a restore.
+- [k310-closed-hold-looked-applied](k310-closed-hold-looked-applied.md): K310. Lookup answered `applied` for a hold that was voided, had expired or was refunded.
+- [k311-lookup-went-back](k311-lookup-went-back.md): K311. Lookup answered `pending` after `applied`, and `voided` before the money had returned.
+- [k318-fee-recipe](k318-fee-recipe.md): K318. The fee recipe kept the fee of a failed order, or never ended.
+- [k401-empty-leg-amounts](k401-empty-leg-amounts.md): K401. `leg_amounts: []` captures the whole hold.
+- [k413-slow-cell-cannot-be-paid](k413-slow-cell-cannot-be-paid.md): K413. An account can never pay an account in a slow cell.
+- [k414-expired-holds-block-healthy-shard](k414-expired-holds-block-healthy-shard.md): K414. Holds that expire during an outage block a healthy shard.
+- [k415-crossed-reservations-livelock](k415-crossed-reservations-livelock.md): K415. Payments that have each reserved what the other needs never end.
+- [k416-stale-default-asset](k416-stale-default-asset.md): K416. A cell with an old map rejects valid payments after `default_asset` is set.
+- [k417-busy-key-cannot-be-converted](k417-busy-key-cannot-be-converted.md): K417. A busy plain key cannot be converted to an account.
+- [k418-wrong-result-fields](k418-wrong-result-fields.md): K418. Wrong fields in the results of accounts and payments.
 
 ## The archive and history
 
@@ -233,6 +254,17 @@ Bugs:
 - [history-statements](history-statements.md): How a key's statement and a write's state are read.
 - [history-feed](history-feed.md): How consumers get every change in order without delaying writes.
 - [history-at-speed](history-at-speed.md): What history cost in its first runs on a quiet machine.
+- [k300-members-without-files](k300-members-without-files.md): K300. A member without its archive files counted as recovered.
+- [k301-truncated-archive-files](k301-truncated-archive-files.md): K301. A truncated archive file counted as a copy.
+- [k302-incomplete-archives](k302-incomplete-archives.md): K302. A node with one file, or none, counted as having the archive.
+- [k304-k316-logged-settings](k304-k316-logged-settings.md): K304, K316. A shard misses a setting, or an older map undoes it.
+- [k314-closed-periods](k314-closed-periods.md): K314. A change is in neither of two adjacent periods.
+- [k315-write-offs-in-statements](k315-write-offs-in-statements.md): K315. A statement misses a `write_off`, and several share a version.
+- [k341-oversized-tails](k341-oversized-tails.md): K341. A tail grows too large for a file, and stops its shard for good.
+- [k342-quadratic-tail-index](k342-quadratic-tail-index.md): K342. Old idempotency keys stalled the raise, and slowed a restore.
+- [k347-shorter-history-retention](k347-shorter-history-retention.md): K347. A shorter `history_retention` frees nothing for a whole new retention.
+- [k350-failed-archive-flush](k350-failed-archive-flush.md): K350. One failed flush of the archive's directory ended all saves.
+- [merged-file-checks](merged-file-checks.md): Only the builder checked a merged file.
 
 ## Backup and restore
 
@@ -268,6 +300,9 @@ Bugs:
 - [K202](k202-export-fails-after-drain.md): A membership change fails a running export.
 - [K208](k208-moves-use-up-snapshots.md): Replica moves used up a backup's snapshots.
 - [K210](k210-second-restore-canceled-ignored-ids.md): After a second restore, `Resolve` canceled ignored request IDs.
+- [k313-restore-of-the-most-shards](k313-restore-of-the-most-shards.md): K313. The backup of 32,768 or more shards could not be restored.
+- [k352-restore-refuses-existing-clients](k352-restore-refuses-existing-clients.md): K352. The runbook's restore refuses the old cluster's clients.
+- [k372-backup-during-moves](k372-backup-during-moves.md): K372. A backup failed while shards moved.
 
 ## Import
 
@@ -284,6 +319,10 @@ Bugs:
 - [K146](k146-file-changed-during-import.md): `import` stored rows that it had not validated.
 - [K158](k158-more-forms-of-listed-misreads.md): `import` stored six more forms of misreads that the manual lists as refused.
 - [K211](k211-damaged-keys-were-imported.md): `import` stored balances under damaged keys.
+- [k312-repeated-import-recreates-key](k312-repeated-import-recreates-key.md): K312. An import recreates a key that a client has deleted during its run.
+- [k409-asset-check-skipped-empty-accounts](k409-asset-check-skipped-empty-accounts.md): K409. `import --asset` accepts a row of another currency whose balance is 0.
+- [k410-json-bound-read-with-locale](k410-json-bound-read-with-locale.md): K410. A JSON number in `min_balance` is read with the decimal separator of the flag.
+- [k411-missing-value-became-asset](k411-missing-value-became-asset.md): K411. `NULL` and `nan` in the asset column become assets.
 
 ## Routing and the Go client
 
@@ -313,6 +352,8 @@ Bugs:
 - [K113](k113-resends-on-a-slow-uplink.md): Resends saturate a client's slow uplink.
 - [K114](k114-update-panic.md): `Update` panicked because of a value that was never confirmed.
 - [K222](k222-returns-starve-update.md): Expiring holds and refunded transfers starve `Update`.
+- [k371-slow-loop-gets-no-changes](k371-slow-loop-gets-no-changes.md): K371. A `Watch` with a slow loop gets cursors and no changes.
+- [k400-shared-reads](k400-shared-reads.md): K400 and K403. Reads that share a request affect each other.
 
 ## The API, gateways and examples
 
@@ -345,6 +386,13 @@ Bugs:
 - [K191](k191-examples-resolved-with-the-repeats-time.md): The gRPC examples reported an applied deposit as canceled.
 - [K219](k219-drain-refusal-counted-as-failure.md): The stream example counted an orderly drain as a failure.
 - [K224](k224-examples-settle-by-key.md): The gRPC examples did not say that they settle only writes with a `key`.
+- [k354-dead-consumers](k354-dead-consumers.md): K354. The streams of a dead consumer use up a node's limit.
+- [k370-slow-consumer-never-advances](k370-slow-consumer-never-advances.md): K370. A slow consumer is disconnected before its first cursor.
+- [k377-cursor-exceeds-an-argument](k377-cursor-exceeds-an-argument.md): K377. `wqkv watch` cannot take the cursor of a large cluster.
+- [k378-resuming-watch](k378-resuming-watch.md): K378. `wqkv watch` does not resume after a kill, an outage or a restore.
+- [k379-half-closed-requests](k379-half-closed-requests.md): K379. A healthy node answers 503 to a caller that half-closes.
+- [k380-json-pages-and-watch-headers](k380-json-pages-and-watch-headers.md): K380. A JSON page exceeds 4 MiB, and a JSON `Watch` ignores its headers.
+- [k404-closed-watch-keeps-its-slot](k404-closed-watch-keeps-its-slot.md): K404. A closed JSON `Watch` keeps its slot.
 
 ## Overload
 
@@ -412,6 +460,15 @@ Bugs:
 - [K106](k106-contradicting-documents.md): The documents contradicted each other in twelve places.
 - [K122](k122-version-limit-ignored.md): `--max-protocol-version 2` was ignored on directories of version 1.
 - [K182](k182-membership-change-before-first-map.md): A membership change just after `init` left shards that never started.
+- [k303-commands-of-ef65440](k303-commands-of-ef65440.md): K303. The commands of `ef65440` were accepted, and gave wrong results.
+- [k373-metrics-omit-payments](k373-metrics-omit-payments.md): K373. The request metrics omit payments.
+- [k374-joiner-without-room](k374-joiner-without-room.md): K374. `node replace` waited for good on a small disk, and named no cause.
+- [k392-version-5-changed-after-release](k392-version-5-changed-after-release.md): K392. Version 5 changed after its release.
+- [k406-removed-node-decides-from-old-map](k406-removed-node-decides-from-old-map.md): K406. `drop-file` through a removed node discards a file that a member has.
+- [k407-removed-node-moves-successor](k407-removed-node-moves-successor.md): K407. A removed node's process overwrites the address of its successor.
+- [k408-old-map-admits-removed-id](k408-old-map-admits-removed-id.md): K408. An old map admits a new node under a removed node's ID.
+- [k412-resumed-removal-hits-successor](k412-resumed-removal-hits-successor.md): K412. A suspended `node replace` removes the new node of that name.
+- [version-6](version-6.md): Version 6: what changed after a release must have a version of its own.
 
 ## Security
 
@@ -426,6 +483,7 @@ Bugs:
 - [K90](k90-audit-and-revocation.md): A restore left no audit line, and a denied name kept a connection.
 - [K111](k111-expired-node-certificate.md): A node with an expired certificate kept its leaderships.
 - [K148](k148-proxy-certificate-gaps.md): A regression and two gaps in the fix of K89.
+- [k405-resolve-by-key-ignored-grants](k405-resolve-by-key-ignored-grants.md): K405. A `Resolve` without its write needs only any write grant.
 
 ## The structure of the code
 
@@ -464,6 +522,8 @@ Bugs:
 - [K165](k165-flaky-upgrade-readiness.md): The upgrade test awaited a suppressed return.
 - [K201](k201-flaky-example-test.md): A test of the gRPC examples killed a node too early.
 - [tests-on-a-starved-machine](tests-on-a-starved-machine.md): Which tests failed on oversubscribed CPUs, and why.
+- [k390-ci-fills-the-disk](k390-ci-fills-the-disk.md): K390. A run of CI fills the disk.
+- [k391-tests-fail-by-chance](k391-tests-fail-by-chance.md): K391. `node add` meets a reset connection, and other failures by chance.
 
 ## Independent checks and reviews
 
@@ -480,6 +540,8 @@ Bugs:
 - [independent-check-boundaries](independent-check-boundaries.md): What reading payments, restores, shared reads, grants and imports for their limits found.
 - [independent-check-final](independent-check-final.md): What the last independent check of version 5 added and found, and its runs.
 - [newcomer-trial](newcomer-trial.md): Where a model that read only the manual stumbled, and the two bugs that it found.
+- [open-bugs](open-bugs.md): Open bugs without a row.
+- [promises-after-cc1d362a](promises-after-cc1d362a.md): Promises that the manual weakened after `cc1d362a`.
 
 ## Benchmark runs
 
