@@ -469,6 +469,7 @@ Bugs:
 - [k408-old-map-admits-removed-id](k408-old-map-admits-removed-id.md): K408. An old map admits a new node under a removed node's ID.
 - [k412-resumed-removal-hits-successor](k412-resumed-removal-hits-successor.md): K412. A suspended `node replace` removes the new node of that name.
 - [version-6](version-6.md): Version 6: what changed after a release must have a version of its own.
+- [search-for-lost-files-delays-readiness](search-for-lost-files-delays-readiness.md): The search for lost files kept every member unready.
 
 ## Security
 
@@ -551,3 +552,4 @@ Bugs:
 - [third-release-runs](third-release-runs.md): The runs for the third release.
 - [scale](scale.md): The first runs on hundreds of machines, and membership changes at that size.
 - [large-runs](large-runs.md): The third release on 63, 300 and 1,000 machines.
+- [cost-of-version-6](cost-of-version-6.md): What the fixes of version 6 cost.

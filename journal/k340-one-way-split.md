@@ -63,3 +63,5 @@ An early ballot now stays open for 3 s. One delay is out of reach here: until th
 **Still possible.** A suspect member that cannot hear the leader either grants its early vote, and so raises its term. That costs one election, and takes two separate faults.
 
 **Tests.** `early_term_test.go` has the schedules, each with its mutant. `TestCutMinorityLeavesAWorkingLeaderItsTerm` and `TestMajorityReplacesALeaderThatCannotHearIt` run lasting and flapping cuts in the simulator.
+
+What remains of that delay is the known issue K421. The promise of one delay stays in the guarantees.
