@@ -13,5 +13,6 @@ No horizon avoids that: the resend and a new write with the same time are equal 
 A filter in memory of the last 10 minutes' undated identities would avoid it, at a cost to every such write and every checkpoint. It was not built.
 
 The simulator required a new keyed write to apply after every drop. It now accepts `expired` for one within that period, on such a shard only. The independent tests of lost files date their later writes 10 minutes ahead.
+A review found that a permanent refusal then passed the simulator, and that no run on real processes wrote with a right clock after a drop. So each simulated run now ends with a write that is dated after that period, and `TestDropsOfDatedWritesDuringMerges` has no undated write.
 
 **Tests.** `TestDropCoversUndatedWriteOfFastCaller`, `TestSalvageCoversUndatedWriteOfFastCaller`, `mutants_forgetting_test.go`. The simulator resends dropped undated writes with a time that is 5 minutes ahead.

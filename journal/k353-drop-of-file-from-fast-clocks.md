@@ -12,4 +12,8 @@
 **Remainder.** The file's time still counts if the fast clocks have dated an undated or restored record, for a file from before version 6, and in the restore of a salvage.
 The `Freeze` is an undated write's only date, and its caller's clock may have been as fast. The result is a refusal, never a second effect.
 
-**Tests.** `TestDropOfFileOfFastClocksRefusesOnlyItsWrites`, `TestDropCoversRecordsFromBeforeVersion6`.
+**A fault of the first fix.** An independent model-run test of it voided a delayed hold with an earlier `first_sent_at`, as the API allows, and dropped the file. The horizon rose only to the `Void`'s time, and the hold opened after `hold_not_found`.
+A presumed cancellation had the same gap. Both now count as undated, which also covers a caller whose clock is ahead. So one such record gives its shard the [cost of an undated write](k307-resend-after-drop-file.md) at a drop.
+To count every cancellation so would put that cost on nearly every shard, and the `Resolve` of a dated write has that write's own time.
+
+**Tests.** `TestDropOfFileOfFastClocksRefusesOnlyItsWrites`, `TestDropCoversRecordsFromBeforeVersion6`, `TestDropCoversCancellationWithEarlierTime`. `TestDropOfUndatedWriteOfFastClocksAdmitsNewWrites`, with the tag `knownissue`, shows the remainder.

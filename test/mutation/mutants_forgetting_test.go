@@ -39,6 +39,16 @@ func init() {
 			testPackage: "core/outcome", testName: "TestDropCoversRecordsFromBeforeVersion6",
 		},
 		{
+			name: "drop_trusts_time_of_closing", file: rules,
+			original: "s.noteUndatedRecord(0)", replacement: "",
+			testPackage: "core/outcome", testName: "TestDropCoversCancellationWithEarlierTime",
+		},
+		{
+			name: "drop_refuses_keyed_writes_permanently", file: rules,
+			original: "max(horizonMs, nowMs)", replacement: "max(horizonMs, 2*nowMs)",
+			testPackage: "testsupport/sim", testName: "TestDroppedFileRefusesItsWrites",
+		},
+		{
 			name: "seals_outlast_unlimited_retention", file: "core/kv/settings.go",
 			original: "s.outcomes.RestartRetention()", replacement: "",
 			testPackage: "core/engine", testName: "TestRetentionStartsAgainAfterUnlimited",

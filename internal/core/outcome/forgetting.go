@@ -126,6 +126,15 @@ func (s *State) PresumeCancellation(digest *Digest) {
 	if digest.Fingerprint <= math.MaxUint32 {
 		first.Fingerprint = PresumedCancellation
 	}
+	s.RecordUndatedCancellation(digest, first)
+}
+
+// RecordUndatedCancellation is RecordOutcome for a cancellation whose write can have a later first_sent_at than digest.
+// It counts as undated, so that the horizon covers that write once the record is gone.
+func (s *State) RecordUndatedCancellation(digest *Digest, first First) {
+	if s.hasVersion6Rules && digest.RequestMs == Retained {
+		s.noteUndatedRecord(0)
+	}
 	s.RecordOutcome(digest, first, nil)
 }
 

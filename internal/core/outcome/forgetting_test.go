@@ -203,3 +203,36 @@ func TestRequirementOfFirstSendOutlastsOlderMapAndRestore(t *testing.T) {
 	c.restoreBackup(c.getTimeMs(), c.getTimeMs())
 	c.ExpectOutcome(undated, "invalid_argument")
 }
+
+// A closing names only a time that is not after its hold's, and a Resolve that says "expired" can name any.
+func TestDropCoversCancellationWithEarlierTime(t *testing.T) {
+	const earlierMs = kvtest.StartMs - 3_600_000
+	for name, test := range map[string]struct {
+		kind       command.Kind
+		isResolved bool
+		expected   string
+	}{
+		"capture":         {command.Capture, false, "hold_not_found"},
+		"void":            {command.Void, false, "hold_not_found"},
+		"resolve of void": {command.Void, true, "expired"},
+		"resolve of hold": {command.Resolve, false, "expired"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTimedCluster(t)
+			if test.expected == "expired" {
+				c.Shards[0].GetOutcomes().RaiseIdempotencyHorizon(earlierMs + 1)
+			}
+			hold := buildDated("order", c.getTimeMs()+senderLeadMs, kvtest.BuildTransfer("a", "b", 10, yearMs))
+			request := deriveDated(test.kind, buildDated("order", earlierMs, hold))
+			if test.isResolved {
+				request = request.BuildResolve()
+			}
+			c.ExpectOutcome(request, test.expected)
+			c.ReloadShard(0)
+			c.archiveTail()
+			c.dropFile(c.listFiles()[0])
+			c.ExpectOutcome(hold, "expired")
+			c.ExpectValues("a", "1000")
+		})
+	}
+}

@@ -151,7 +151,7 @@ func (s *State) closeMissingHold(closing *command.Command, digest outcome.Digest
 			"if it is recent, resend it first or pass its first_sent_at; otherwise reconcile it by reading")
 		return
 	case !found && !isForgettable:
-		s.outcomes.RecordOutcome(&digest, s.outcomes.BuildCancellation(&digest), nil)
+		s.outcomes.RecordUndatedCancellation(&digest, s.outcomes.BuildCancellation(&digest))
 	}
 	outcome.First{Reason: command.ReasonHoldNotFound}.FillResult(result)
 }

@@ -116,10 +116,31 @@ func (c *cluster) runArchivePhase() {
 		c.count("archive: all files expired")
 		c.requireRepeatsAnswered()
 	}
+	c.requireWritesAfterUndatedHorizon()
 	// A lease lasts much longer than a run, so only some runs wait for its end.
 	if c.drawPercent(10) {
 		c.waitsForLeases = true
 		c.runUntil(command.SnapshotLeaseTimeout+progressTimeout, c.findArchiveObstacle)
+	}
+}
+
+// requireWritesAfterUndatedHorizon requires a keyed write to succeed in each shard whose other checks accept its refusal.
+// It follows the check of expiry, because a record with such a time outlasts a short retention.
+func (c *cluster) requireWritesAfterUndatedHorizon() {
+	for _, target := range c.keys[:min(c.keyCount, c.dataShardCount)] {
+		request := buildKeyedLivenessWrite()
+		request.FirstSentMs = target.shard.undatedHorizonMs
+		if request.FirstSentMs == 0 {
+			continue
+		}
+		isDone := c.repeatUntilDefinite(target, request, ^nodeSet(0))
+		c.runUntil(progressTimeout, func() string {
+			if !*isDone {
+				return fmt.Sprintf("shard %d completes no write with first_sent_at %d, which is after its dropped files", target.shard.id, request.FirstSentMs)
+			}
+			return c.findArchiveObstacle()
+		})
+		c.count("archive: keyed write after the period of a dropped file")
 	}
 }
 

@@ -162,7 +162,8 @@ func TestTruncatingEachArchiveInTurnLosesNoFile(t *testing.T) {
 }
 
 func TestDroppedFileRefusesItsWrites(t *testing.T) {
-	runArchiveSeeds(t, []string{fileLoss.name}, nil, "archive: drop_file", "archive: write of a dropped file refused", "undated write refused")
+	runArchiveSeeds(t, []string{fileLoss.name}, nil, "archive: drop_file", "archive: write of a dropped file refused", "undated write refused",
+		"archive: keyed write after the period of a dropped file")
 }
 
 func TestFiniteRetentionExpiresFiles(t *testing.T) {

@@ -41,7 +41,7 @@ func (c *cluster) drawIdentity(write *command.Command, target *key) {
 func (c *cluster) setIdempotencyKey(write *command.Command, isDated bool) {
 	requireNoError("set an idempotency key", write.SetIdempotencyKey(write.RequestID.String()))
 	if isDated {
-		write.FirstSentMs = c.readClientClockMs()
+		write.FirstSentMs = max(write.FirstSentMs, c.readClientClockMs())
 	}
 }
 

@@ -59,11 +59,16 @@ type ledger struct {
 func (c *testCluster) openLedger(prefix string) *ledger {
 	c.t.Helper()
 	l := &ledger{cluster: c, prefix: prefix, balances: map[string]int64{}, isLimitedToFirstRelease: c.runsFirstRelease}
+	l.createAccounts()
+	return l
+}
+
+func (l *ledger) createAccounts() {
+	l.cluster.t.Helper()
 	for index := range accountCount {
 		key := l.getAccount(index)
-		requireNoError(c.t, l.execute(l.buildCreation(key, initialBalance), "", map[string]int64{key: initialBalance}))
+		requireNoError(l.cluster.t, l.execute(l.buildCreation(key, initialBalance), "", map[string]int64{key: initialBalance}))
 	}
-	return l
 }
 
 // buildCreation returns a write that gives the missing key its balance.

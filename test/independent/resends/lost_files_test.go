@@ -100,26 +100,42 @@ func TestDropsDuringMerges(t *testing.T) {
 	runWithReplicas(t, onlyInFullRun, func(t *testing.T, replicaCount int) {
 		c := startCluster(t, newConfig(t, "cluster", replicaCount))
 		l := c.openLedger("payments")
-		l.allowsForgetting = true
-		for range 4 {
-			l.writePayments(500 + rand.N(1000))
-			cluster.KillNodes(c.ListMembers())
-			for _, paths := range c.findIntactCopies() {
-				if rand.N(4) == 0 {
-					for _, path := range paths {
-						c.damageFile(path)
-					}
+		l.verifyDropsDuringMerges(l.skipLostPeriod)
+	})
+}
+
+// Without undated writes, a drop refuses no new write of a caller whose clock is right.
+func TestDropsOfDatedWritesDuringMerges(t *testing.T) {
+	runWithReplicas(t, onlyInFullRun, func(t *testing.T, replicaCount int) {
+		c := startCluster(t, newConfig(t, "cluster", replicaCount))
+		l := &ledger{cluster: c, prefix: "payments", balances: map[string]int64{}, isAlwaysDated: true}
+		l.createAccounts()
+		// The period of a dropped file is rounded up to whole seconds, and new writes must be later.
+		l.verifyDropsDuringMerges(func() { time.Sleep(2 * time.Second) })
+	})
+}
+
+func (l *ledger) verifyDropsDuringMerges(skipLostPeriod func()) {
+	c := l.cluster
+	l.allowsForgetting = true
+	for range 4 {
+		l.writePayments(500 + rand.N(1000))
+		cluster.KillNodes(c.ListMembers())
+		for _, paths := range c.findIntactCopies() {
+			if rand.N(4) == 0 {
+				for _, path := range paths {
+					c.damageFile(path)
 				}
 			}
-			requireNoError(t, c.Heal(t.Context(), recoveryTimeout))
-			c.waitUntil(c.dropUnavailableFiles)
-			l.skipLostPeriod()
 		}
-		l.writePayments(500)
-		l.verify()
-		c.runCommand("backup", c.getPath("dropped"))
-		l.verifyRestore(c.getPath("dropped"), 1)
-	})
+		requireNoError(c.t, c.Heal(c.t.Context(), recoveryTimeout))
+		c.waitUntil(c.dropUnavailableFiles)
+		skipLostPeriod()
+	}
+	l.writePayments(500)
+	l.verify()
+	c.runCommand("backup", c.getPath("dropped"))
+	l.verifyRestore(c.getPath("dropped"), 1)
 }
 
 // dropUnavailableFiles drops those that the status has by now, and succeeds once a backup has read all others.
