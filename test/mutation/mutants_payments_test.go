@@ -21,7 +21,7 @@ func init() {
 		{
 			name: "next_leader_ignores_transfers", file: "core/shard/delivery.go",
 			original: "len(d.list) < store.GetPayments().CountTransfers()", replacement: "false",
-			testPackage: "core/engine", testName: "TestNextLeaderDeliversWithoutDoublingCredit",
+			testPackage: "core/engine", testName: "TestReusedSequenceStopsLinkUntilReset",
 		},
 		{
 			name: "refund_after_credit_error", file: "core/shard/delivery.go",

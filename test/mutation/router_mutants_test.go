@@ -6,6 +6,10 @@ func init() {
 		testPackage: "testsupport/sim", testName: "TestWriteOfALeaderWithoutQuorumStaysUnknown",
 	}, mutant{
 		name: "router_shares_a_read_that_was_sent_earlier", file: "router/core/shared_read.go", original: "op.sendCount == 0 && ",
+		testPackage: "router/core", testName: "TestReadSharesNoRequestThatWasSent",
+	}, mutant{
+		name: "router_shares_any_read_in_flight", file: "router/core/shared_read.go",
+		original: "switch unsent := p.findUnsentRead(key); {", replacement: "unsent := p.findOperation(key.newest)\nif unsent != nil {\nunsent.deadline = op.deadline\n}\nswitch {",
 		testPackage: "testsupport/sim", testName: "TestSharedReadsAreCurrentUnderFaults",
 	})
 	for _, added := range []mutant{

@@ -4,7 +4,7 @@ func init() {
 	for _, added := range []mutant{
 		{
 			name: "term_assigned_without_vote", file: "core/replica/takeover.go", testName: "TestPollIsNoVote",
-			original: "r.startElection()", replacement: "r.becomeCandidate()\nr.election.ballot.flushed = true\nr.becomeLeader()",
+			original: "r.startElection()", replacement: "r.becomeCandidate(r.state.Term + 1)\nr.election.ballot.flushed = true\nr.becomeLeader()",
 		},
 		{
 			name: "vote_before_flush", file: "core/replica/vote.go", testName: "TestTakeoverWaitsForFlushedVotes",

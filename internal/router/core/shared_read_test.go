@@ -232,3 +232,11 @@ func TestSharedRequestEndsWithItsLastCaller(t *testing.T) {
 		t.Error("the request remains after its callers have ended")
 	}
 }
+
+// The later read has the earlier deadline, so only the send keeps it from sharing.
+func TestReadSharesNoRequestThatWasSent(t *testing.T) {
+	f := newSlowReadFixture(t, time.Second)
+	f.startSharingReads(5 * time.Second)
+	f.runFor(3 * maxSharingDelay)
+	f.expectCurrentAnswers("popular", f.startRead("popular", Options{Timeout: 2 * time.Second}))
+}
