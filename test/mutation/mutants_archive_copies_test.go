@@ -18,6 +18,10 @@ func init() {
 			name: "merged_file_is_reported_unchecked", file: "filesync/member.go", testName: "TestMembersRefuseAMergedFileThatLacksARecord",
 			original: " && s.isChecked(lane)",
 		},
+		{
+			name: "merge_outlasts_drop_of_its_input", file: "filesync/tasks.go", testName: "TestDropOfInputEndsItsMerge",
+			original: "c.countMergeInputs(laneIndex) != current.inputCount", replacement: "false",
+		},
 	} {
 		added.file = "core/" + added.file
 		added.testPackage = "core/engine"

@@ -47,7 +47,8 @@ func (s *Shard) startBuilds() {
 		}
 		plan, ok := s.prepareBuild(s.offer.tasks[lane].extent)
 		// The leader offers an oversized tail only after its split.
-		mayBeBehind := !ok || getStage(lane) == tailStage && s.state.isFrozenOversized(getKind(lane))
+		// A merge with a dropped input would fail the other members' checks.
+		mayBeBehind := !ok || getStage(lane) == mergeStage || s.state.isFrozenOversized(getKind(lane))
 		if mayBeBehind && s.state.AppliedIndex < s.offer.index || s.node.building[lane] >= maxBuilds[getStage(lane)] {
 			s.hasWork = true
 			continue

@@ -39,6 +39,8 @@ type lane struct {
 	startedAt time.Duration
 	// builderBootID is that of the builder's process when the task started.
 	builderBootID uint64
+	// inputCount is the result of countMergeInputs when the task started.
+	inputCount int
 	// sequence is that of the first offer with task as it is now. Only a report that echoes it refers to task.
 	sequence uint64
 	// quorumAt is when a write quorum first had the file, or 0.
@@ -170,6 +172,7 @@ func (c *coordinator) startTask(laneIndex int) {
 	current.task = task{id: c.lastTaskID, builder: c.chooseBuilder(laneIndex), extent: extent}
 	current.builderBootID = s.node.host.GetBootID(current.task.builder)
 	current.startedAt = s.getNow()
+	current.inputCount = c.countMergeInputs(laneIndex)
 	current.sequence = c.offer.sequence + 1
 	if extent.Kind == archive.OutcomeKind && getStage(laneIndex) == tailStage && current.failureCount == 0 {
 		// The leader applies the AddFile on the event loop, which would otherwise sum the records.
@@ -243,6 +246,9 @@ func (c *coordinator) advanceTask(laneIndex int) {
 		if !awaitsFilter && s.store.CanPropose() {
 			current.addIndex = s.store.ProposeAddFile(current.task.file)
 		}
+	case c.countMergeInputs(laneIndex) != current.inputCount:
+		// A drop or an expiry has removed an input, so the members' checks may reject a file that has its records.
+		c.endTask(laneIndex, false)
 	case c.isTaskLost(laneIndex):
 		c.endTask(laneIndex, true)
 	case !isKnown(&current.task.file):
@@ -252,6 +258,15 @@ func (c *coordinator) advanceTask(laneIndex int) {
 			current.sequence = c.offer.sequence + 1
 		}
 	}
+}
+
+// countMergeInputs returns 0 unless the lane's task is a merge of outcomes.
+func (c *coordinator) countMergeInputs(laneIndex int) int {
+	if getStage(laneIndex) != mergeStage || getKind(laneIndex) != archive.OutcomeKind {
+		return 0
+	}
+	merge, _ := c.shard.state.Catalog.PrepareMerge(c.lanes[laneIndex].task.extent)
+	return len(merge.Inputs)
 }
 
 // getProgress returns the zero value unless member, which may be nil, has reported on the task as it is now.
