@@ -39,7 +39,8 @@ const (
 	ChangeWriteOff ChangeKind = "write_off"
 )
 
-// Change is one change of one key. Resends and rejected writes cause none.
+// Change is one change of one key. Resends cause none. Nor do rejected writes, except a Capture that closes its hold,
+// and a transfer from a plain key that is debited and then refunded.
 type Change struct {
 	Key string
 	// Version rises from each change of a key to the next. It is also the key's version afterward, unless

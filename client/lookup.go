@@ -14,7 +14,8 @@ type LookupRequest struct {
 	RequestID      RequestID
 	IdempotencyKey string
 	// FirstSentAt goes with IdempotencyKey, and is not after the write's first send. If it is zero and the shard has
-	// forgotten any idempotency key or was restored, a write without a record has [StateExpired].
+	// forgotten any idempotency key or was restored, a write without a record has [StateExpired]. So has one that was
+	// first sent up to 10 minutes after a restore.
 	FirstSentAt time.Time
 }
 

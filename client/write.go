@@ -84,7 +84,8 @@ const (
 
 // WriteResult is the outcome of a write.
 type WriteResult struct {
-	// Applied is false if the condition failed. The write then had no effect.
+	// Applied is false if the condition failed. The write then had no effect, except as Refunded describes,
+	// and except that a Capture which a key has rejected closes its hold.
 	Applied bool
 	// Reason is empty if Applied is true.
 	Reason Reason

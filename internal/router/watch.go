@@ -42,7 +42,7 @@ type WatchBatch struct {
 	Changes []command.Change
 	// Cursor, unless it is empty, continues after Changes.
 	Cursor string
-	// InSnapshot means that keys of the snapshot follow. The first batch without it has a cursor.
+	// InSnapshot means that keys of the snapshot follow. If one batch has it, the first later one without it has a cursor.
 	InSnapshot bool
 }
 

@@ -869,7 +869,7 @@ type ResolveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Required: the write exactly as it was sent. If its identity was used with other arguments, the error is
 	// failed_precondition. Without first_sent_at, a write with an idempotency key that has no record is
-	// reported as expired once the key's shard has forgotten any idempotency key.
+	// reported as expired once the key's shard has forgotten any idempotency key or was restored.
 	//
 	// Types that are valid to be assigned to Write:
 	//
@@ -1113,8 +1113,8 @@ type ResolveResponse struct {
 	//	rejected  its condition failed; see reason.
 	//	canceled  it had not arrived, and never takes effect. A new attempt needs a new identity.
 	//	          After a canceled Capture the hold stays open for a Void, and the reverse.
-	//	pending   it is a transfer or a capture whose amount is in transit. Ask again.
-	//	expired   its outcome may have been forgotten, and no copy applies from now on.
+	//	pending   it is a transfer or a capture whose amount is in transit, or whose credit is not confirmed yet. Ask again.
+	//	expired   its outcome may have been forgotten or lost in a restore, and no copy applies from now on.
 	Outcome string `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// Absent if the outcome is pending or expired.
 	Applied *bool `protobuf:"varint,2,opt,name=applied,proto3,oneof" json:"applied,omitempty"`
@@ -3087,7 +3087,8 @@ func (x *Entry) GetBalance() int64 {
 	return 0
 }
 
-// Change is one change of one key. Resends and rejected writes cause none.
+// Change is one change of one key. Resends cause none. Nor do rejected writes, except a Capture that closes its hold,
+// and a transfer from a plain key that is debited and then refunded.
 type Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -3299,7 +3300,7 @@ type ListChangesRequest struct {
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Empty for the first page, then the cursor of the previous response.
 	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// Only changes with start_time <= time < end_time. Either may be absent.
+	// Only changes with start_time <= time < end_time. Either may be absent. A cursor contains neither, so every page needs them.
 	StartTime     *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	EndTime       *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3442,7 +3443,7 @@ type LookupRequest struct {
 	RequestId      string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// With idempotency_key: a time not after the write's first send. Without it, a write that has no record
-	// is reported as expired once the key's shard has forgotten any idempotency key.
+	// is reported as expired once the key's shard has forgotten any idempotency key or was restored.
 	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3521,7 +3522,7 @@ type LookupResponse struct {
 	//	refund_deferred  it is a payment that has ended unpaid, and whose amount returns once the key is a balance
 	//	              with room for it. It then becomes voided, hold_expired or rejected.
 	//	not_found     it has not arrived. That is not final: only Resolve keeps it from applying later.
-	//	expired       it has no record, and its outcome may have been forgotten.
+	//	expired       it has no record, or its closing has none, and that may have been forgotten or lost in a restore.
 	State string `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// The reason of a rejection, or of the destination's refusal.
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -3702,7 +3703,7 @@ type WatchResponse struct {
 	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	// If set, a Watch from it continues after these changes. One comes about every second, and one first if the request has none.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// The snapshot is incomplete. The first response without it has a cursor.
+	// The snapshot is incomplete. If one response of a stream has it, the first later one without it has a cursor.
 	InSnapshot    bool `protobuf:"varint,3,opt,name=in_snapshot,json=inSnapshot,proto3" json:"in_snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -38,13 +38,13 @@ func newSettingsSetCommand() *cobra.Command {
 		Short: "Change settings under load",
 		Long: "Change all the named settings, or none, and print the result. The command succeeds once no shard can act on\n" +
 			"the earlier values. Otherwise it names the nodes that it waits for; the change stays stored, and reaches them later.",
-		Example: `  wqkv settings set api_version=5 idempotency_retention=unlimited
+		Example: `  wqkv settings set history_retention=2160h
   wqkv settings set idempotency_retention=720h --confirm
   wqkv settings set rebuild_delay=30m max_concurrent_moves=1`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	flags := addClientFlags(command)
-	isConfirmed := command.Flags().Bool("confirm", false, "allow a shorter retention, which deletes older outcomes")
+	isConfirmed := command.Flags().Bool("confirm", false, "allow a shorter retention, which deletes older outcomes or history")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		request := &wqkvv1.SetSettingsRequest{Values: map[string]string{}, Confirm: *isConfirmed}
 		for _, argument := range arguments {

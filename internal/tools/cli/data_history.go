@@ -75,7 +75,7 @@ func newHistoryCommand() *cobra.Command {
 	flags := addClientFlags(command)
 	var request client.ListChangesRequest
 	timeFormats := []string{time.RFC3339}
-	command.Flags().StringVar(&request.Cursor, "cursor", "", "continue an earlier listing")
+	command.Flags().StringVar(&request.Cursor, "cursor", "", "continue an earlier listing; pass its --start-time and --end-time again")
 	command.Flags().TimeVar(&request.StartTime, "start-time", time.Time{}, timeFormats, "only changes from this RFC 3339 `time` on")
 	command.Flags().TimeVar(&request.EndTime, "end-time", time.Time{}, timeFormats, "only changes before this RFC 3339 `time`")
 	limit := command.Flags().Uint32("limit", 100, "maximum number of changes; 0 lists all")
