@@ -458,6 +458,7 @@ Bugs:
 - [K98](k98-node-commands-before-restore.md): `node` commands never ended on a cluster that waits for its restore.
 - [K104](k104-crash-during-first-map.md): `init` was not repeatable after a crash while the first map was saved.
 - [K106](k106-contradicting-documents.md): The documents contradicted each other in twelve places.
+- [k382-contradictions](k382-contradictions.md): K382. The manual contradicted itself and the product.
 - [K122](k122-version-limit-ignored.md): `--max-protocol-version 2` was ignored on directories of version 1.
 - [K182](k182-membership-change-before-first-map.md): A membership change just after `init` left shards that never started.
 - [k303-commands-of-ef65440](k303-commands-of-ef65440.md): K303. The commands of `ef65440` were accepted, and gave wrong results.
