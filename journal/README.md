@@ -257,6 +257,7 @@ Bugs:
 - [k300-members-without-files](k300-members-without-files.md): K300. A member without its archive files counted as recovered.
 - [k301-truncated-archive-files](k301-truncated-archive-files.md): K301. A truncated archive file counted as a copy.
 - [k302-incomplete-archives](k302-incomplete-archives.md): K302. A node with one file, or none, counted as having the archive.
+- [k419-pair-without-files](k419-pair-without-files.md): K419. A substitute and its keeper counted as a copy of files that neither had.
 - [k304-k316-logged-settings](k304-k316-logged-settings.md): K304, K316. A shard misses a setting, or an older map undoes it.
 - [k314-closed-periods](k314-closed-periods.md): K314. A change is in neither of two adjacent periods.
 - [k315-write-offs-in-statements](k315-write-offs-in-statements.md): K315. A statement misses a `write_off`, and several share a version.

@@ -21,6 +21,6 @@ The leader pairs each substitute with such a *keeper*, and `--without` counts th
 
 **Cost.** The restart of a slow former member now makes its substitutes fetch the old files.
 
-**What remains.** A file that is added between a keeper's last entry and its substitute's copy of the state is on neither. It is on a write quorum of the other members, because the substitutes fetch everything otherwise.
+**What remains.** A file that is added between a keeper's last entry and its substitute's copy of the state was on neither, until [K419](k419-pair-without-files.md).
 
 **Tests.** `TestFormerMemberKeepsTheArchiveOnlyWithEveryFile`, `TestCheckMaintenance` and `TestClearLostStateRefusesCopiesWithoutArchive`.

@@ -15,6 +15,14 @@ func init() {
 			original: "s.isIntended(s.getSelf()) && !s.keepsArchive", replacement: "false",
 		},
 		{
+			name: "any_keeper_has_the_old_files", file: "filesync/keepers.go", testName: "TestSubstituteCountsOnlyIfItsKeeperHasItsMissingFiles",
+			original: "keeper.catalog.includes(oldCatalog) && ",
+		},
+		{
+			name: "substitute_counts_without_new_files", file: "filesync/copies.go", testName: "TestSubstituteCountsOnlyIfItsKeeperHasItsMissingFiles",
+			original: " && c.hasAllButOldFiles(member)",
+		},
+		{
 			name: "merged_file_is_reported_unchecked", file: "filesync/member.go", testName: "TestMembersRefuseAMergedFileThatLacksARecord",
 			original: " && s.isChecked(lane)",
 		},

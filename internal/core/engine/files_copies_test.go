@@ -14,6 +14,7 @@ import (
 	"bunting.example/wqkv/internal/core/filesync"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/daemon/storage/memfs"
 	"bunting.example/wqkv/internal/testsupport/kvtest"
 )
 
@@ -227,4 +228,36 @@ func TestSearchForLostFilesIsNotThrottled(t *testing.T) {
 			t.Errorf("node %d has IsFetching %v and %d unavailable files, expected false and %d", id, status.IsFetching, len(status.UnavailableFiles), fileCount)
 		}
 	}
+}
+
+func TestSubstituteCountsOnlyIfItsKeeperHasItsMissingFiles(t *testing.T) {
+	if kvtest.GetTestVersion(t) < protocol.Version6 {
+		t.Skip("keepers and substitutes name their catalogs from protocol version 6")
+	}
+	t.Run("a file is in its first state and not on the keeper", func(t *testing.T) {
+		c := startMovableCluster(t)
+		substitute := c.replaceSlowMember()
+		c.stallFileCopies(substitute)
+		c.addFiles(1, 1)
+		c.Advance(settleDelay)
+		// Without a log, the substitute returns by a state copy.
+		c.crash(substitute)
+		c.nodes[substitute].disk = memfs.New()
+		c.start(substitute)
+		c.waitForRecovery(substitute)
+		c.Advance(settleDelay)
+		c.expectIncompleteMembers(filesync.IncompleteMember{Node: substitute, IsFetching: true})
+		c.waitForExactFiles(1, substitute)
+	})
+	t.Run("it fails to fetch a new file", func(t *testing.T) {
+		c := startMovableCluster(t)
+		substitute := c.replaceSlowMember()
+		c.stallFileCopies(substitute)
+		c.addFiles(1, 1)
+		c.Advance(3 * time.Second)
+		c.expectIncompleteMembers(filesync.IncompleteMember{Node: substitute})
+		c.resumeFileCopies(substitute)
+		c.Advance(settleDelay)
+		c.expectIncompleteMembers(filesync.IncompleteMember{Node: substitute, Keeper: 3})
+	})
 }

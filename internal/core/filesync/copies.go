@@ -29,11 +29,13 @@ type formerMember struct {
 	node      quorum.NodeID
 	releaseID uint64
 	heardAt   time.Duration
+	// catalog is the last of which it had every file. It is zero below protocol version 6.
+	catalog catalogID
 	// sequence and index are those of the first offer after the request. Its echoes show that this node still leads.
 	sequence, index uint64
 }
 
-func (c *coordinator) receiveReleaseRequest(from quorum.NodeID, releaseID uint64) {
+func (c *coordinator) receiveReleaseRequest(from quorum.NodeID, releaseID uint64, catalog catalogID) {
 	index := slices.IndexFunc(c.formerMembers, func(known formerMember) bool { return known.node == from })
 	if index < 0 {
 		index = len(c.formerMembers)
@@ -43,6 +45,7 @@ func (c *coordinator) receiveReleaseRequest(from quorum.NodeID, releaseID uint64
 	if requester.releaseID != releaseID {
 		*requester = formerMember{node: from, releaseID: releaseID}
 	}
+	requester.catalog = catalog
 	requester.heardAt = c.shard.getNow()
 }
 
@@ -110,7 +113,8 @@ func (c *coordinator) isShortOfCopies() bool {
 			return true
 		}
 	}
-	return !c.isWriteQuorum(c.hasAvailableFiles)
+	_, needsOldFiles := c.assignKeepers()
+	return needsOldFiles || !c.isWriteQuorum(c.hasAvailableFiles)
 }
 
 func (c *coordinator) isFormerMember(node quorum.NodeID) bool {
@@ -136,14 +140,9 @@ func (c *coordinator) needsAllFiles(node quorum.NodeID) bool {
 	return c.shard.isIntended(node) || c.shortageAt != 0
 }
 
-// listIncompleteMembers returns the members that lack the archive, and pairs each substitute with a former member that has it.
+// listIncompleteMembers returns the members that lack the archive, and pairs each substitute with a former member that has its missing files.
 func (c *coordinator) listIncompleteMembers() (incomplete []IncompleteMember) {
-	var keepers []quorum.NodeID
-	for _, former := range c.formerMembers {
-		if c.shard.isIntended(former.node) {
-			keepers = append(keepers, former.node)
-		}
-	}
+	keepers, _ := c.assignKeepers()
 	for _, node := range c.shard.replica.ListMembers() {
 		member := c.findMember(node)
 		if member != nil && c.hasAllFiles(member) {
@@ -153,9 +152,8 @@ func (c *coordinator) listIncompleteMembers() (incomplete []IncompleteMember) {
 		if c.needsAllFiles(node) {
 			// A limited member may not be sent the log, without which it cannot show that it has the files.
 			described.IsFetching = !c.shard.getHealth(node).Limited && (member == nil || member.report.coverage != coversAvailable)
-		} else if len(keepers) > 0 {
-			described.Keeper = keepers[0]
-			keepers = keepers[1:]
+		} else if member != nil && c.hasAllButOldFiles(member) {
+			described.Keeper = keepers[node]
 		}
 		incomplete = append(incomplete, described)
 	}

@@ -154,10 +154,14 @@ func (s *Shard) requestRelease() {
 	if s.releaseID == 0 {
 		s.releaseID = s.node.env.Rand.Uint64() | 1
 	}
+	request := replica.Message{Kind: ReleaseRequest, RPCID: s.releaseID}
+	if s.exchangesCatalogIDs() {
+		request.Payload = s.completeCatalog.appendTo(nil)
+	}
 	receivers := slices.Concat(s.replica.ListIntendedMembers(), s.replica.ListMembers())
 	for index, node := range receivers {
 		if node != s.getSelf() && slices.Index(receivers, node) == index {
-			s.send(node, replica.Message{Kind: ReleaseRequest, RPCID: s.releaseID})
+			s.send(node, request)
 		}
 	}
 }
@@ -167,9 +171,9 @@ func (s *Shard) routeReleaseRequest(from quorum.NodeID, request *replica.Message
 	former := cmp.Or(quorum.NodeID(request.BootID), from)
 	switch leader := s.replica.GetLeader(); {
 	case s.engageCoordinator():
-		s.coordinator.receiveReleaseRequest(former, request.RPCID)
+		s.coordinator.receiveReleaseRequest(former, request.RPCID, decodeCatalogID(request.Payload))
 	case former == from && leader != 0 && leader != s.getSelf() && !s.isIntended(leader):
-		s.send(leader, replica.Message{Kind: ReleaseRequest, RPCID: request.RPCID, BootID: uint64(from)})
+		s.send(leader, replica.Message{Kind: ReleaseRequest, RPCID: request.RPCID, BootID: uint64(from), Payload: request.Payload})
 	}
 }
 

@@ -73,6 +73,8 @@ type inventory struct {
 	// listedBytes is the size of the listedCount files of the catalog, and missingBytes that of those that are not intact.
 	listedCount               int
 	listedBytes, missingBytes int64
+	// nameSum is the wrapping sum of the first 64 bits of the listed names.
+	nameSum uint64
 	// kindBytes divides listedBytes by kind.
 	kindBytes [archive.KindCount]int64
 	// storedBytes is the size of all local copies, whether they are listed or not.
@@ -106,6 +108,7 @@ func (v *inventory) listFile(descriptor *archive.Descriptor, addedAt time.Durati
 	added.isPinned = false
 	added.resetRounds()
 	v.listedCount++
+	v.nameSum += getNamePrefix(descriptor.Name)
 	v.listedBytes += descriptor.GetFileBytes()
 	v.kindBytes[descriptor.Kind] += descriptor.GetFileBytes()
 	v.requeue(added)
@@ -116,6 +119,7 @@ func (v *inventory) unlistFile(descriptor *archive.Descriptor, deletableIndex ui
 	removed.isListed = false
 	removed.deletableIndex = deletableIndex
 	v.listedCount--
+	v.nameSum -= getNamePrefix(descriptor.Name)
 	v.listedBytes -= descriptor.GetFileBytes()
 	v.kindBytes[descriptor.Kind] -= descriptor.GetFileBytes()
 	v.requeue(removed)
@@ -244,6 +248,7 @@ func (s *Shard) NoteDamage(name archive.Name) {
 	s.keepsArchive = false
 	if found.isListed {
 		s.completeIndex = 0
+		s.newFilesIndex = 0
 	}
 	s.hasInput = true
 }

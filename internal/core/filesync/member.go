@@ -21,6 +21,8 @@ type member struct {
 	// completeIndex and freezeTails are those of report.
 	completeIndex uint64
 	freezeTails   [archive.KindCount]uint64
+	// newFilesIndex is like completeIndex, but ignores the files of oldQueue.
+	newFilesIndex uint64
 
 	// report is the latest in term. Its sequence rises for as long as the process runs.
 	report                         report
@@ -30,6 +32,8 @@ type member struct {
 	// keepsArchive means that the node had the archive when it last had the replica, and has found no damage since.
 	// A process that starts without the replica has no catalog with which to compare its files.
 	keepsArchive bool
+	// completeCatalog is the latest of which the node had every file.
+	completeCatalog catalogID
 	// releaseID is nonzero from the first ReleaseRequest until the node has the replica again.
 	releaseID uint64
 	requestAt time.Duration
@@ -122,6 +126,9 @@ func (s *Shard) advanceMember() {
 	s.sendReport()
 	if s.hasState() && s.replica.HasData() {
 		s.keepsArchive = s.completeIndex > 0 && s.getCoverage() == coversAll
+		if s.inventory.countMissing() == 0 {
+			s.completeCatalog = s.getCatalogID()
+		}
 	}
 }
 
@@ -162,6 +169,10 @@ func (s *Shard) buildReport() (built report) {
 	if s.inventory.countMissing() == 0 && s.state.AppliedIndex >= s.offer.index {
 		s.completeIndex = s.offer.index
 	}
+	if s.inventory.countMissing() == s.inventory.count(oldQueue) && s.state.AppliedIndex >= s.offer.index {
+		s.newFilesIndex = s.offer.index
+	}
+	built.oldFiles = s.describeOldFiles()
 	built.offerSequence = s.offer.sequence
 	built.completeIndex = s.completeIndex
 	built.coverage = s.getCoverage()
@@ -192,9 +203,10 @@ func (s *Shard) getCoverage() coverage {
 
 // hasOverdueFile reports a missing file that another node may provide, and that was not added a moment ago.
 func (s *Shard) hasOverdueFile() bool {
-	if s.inventory.count(oldQueue) > 0 {
-		return true
-	}
+	return s.inventory.count(oldQueue) > 0 || s.hasOverdueNewFile()
+}
+
+func (s *Shard) hasOverdueNewFile() bool {
 	for missing := range s.inventory.iterate(newQueue) {
 		if missing.presence == damaged || s.getNow()-missing.addedAt > newFileDelay {
 			return true

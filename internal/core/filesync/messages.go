@@ -19,7 +19,8 @@ const (
 	// ReportMessage has Term, a report (Payload) and its sequence (RPCID).
 	ReportMessage replica.MessageKind = 69
 	// ReleaseRequest tells the leader that the sender has files and no replica. RPCID is new for each such period.
-	// A follower that passes it on puts the sender's node ID in BootID.
+	// A follower that passes it on puts the sender's node ID in BootID. From protocol version 6, Payload has the
+	// catalogID of the last catalog of which the sender had every file.
 	ReleaseRequest replica.MessageKind = 70
 	// ReleaseReply lets the sender of the ReleaseRequest with RPCID delete its files.
 	ReleaseReply replica.MessageKind = 71
@@ -86,6 +87,16 @@ type report struct {
 	completeIndex uint64
 	// freezeTails ask, by kind, to freeze the tail with that number, because the member's node is over its budget.
 	freezeTails [archive.KindCount]uint64
+	// oldFiles is zero below protocol version 6, and is encoded only if it is not zero.
+	oldFiles oldFiles
+}
+
+// oldFiles describes the files that a substitute leaves to its keeper.
+type oldFiles struct {
+	// catalog lists them all.
+	catalog catalogID
+	// otherFilesIndex is the completeIndex of the remaining files. It is 0 while one of them is overdue.
+	otherFilesIndex uint64
 }
 
 type taskProgress struct {
@@ -173,6 +184,9 @@ func (r *report) appendTo(dst []byte) []byte {
 		dst = appendDescriptor(dst, &progress.built)
 		dst = codec.AppendBool(codec.AppendBool(dst, progress.hasBuildFailed), progress.hasFile)
 	}
+	if r.oldFiles != (oldFiles{}) {
+		dst = appendUvarints(r.oldFiles.catalog.appendTo(dst), r.oldFiles.otherFilesIndex)
+	}
 	return dst
 }
 
@@ -192,6 +206,9 @@ func decodeReport(encoded []byte) (report, error) {
 			hasBuildFailed: reader.Bool(),
 			hasFile:        reader.Bool(),
 		}
+	}
+	if reader.Len() > 0 {
+		decoded.oldFiles = oldFiles{catalog: readCatalogID(&reader), otherFilesIndex: reader.Uvarint()}
 	}
 	return decoded, reader.Finish()
 }

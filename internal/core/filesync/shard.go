@@ -50,6 +50,9 @@ type Shard struct {
 	// isStateContinuous means that the next State results from applying entries to state.
 	isStateContinuous bool
 
+	// baseCatalog is that of the last State that was not continuous. It lists every file of oldQueue.
+	baseCatalog catalogID
+
 	inventory     inventory
 	flushedCommit flushedCommit
 	// pinnedNames has the files of state.PinnedCatalogs. It is nil until a deletion needs it.
@@ -99,6 +102,7 @@ func (s *Shard) NeedsNextTick() bool { return s.hasInput || s.hasWork }
 func (s *Shard) NoteStateReplaced() {
 	s.isStateContinuous = false
 	s.completeIndex = 0
+	s.newFilesIndex = 0
 	s.flushedCommit = flushedCommit{}
 	s.hasInput = true
 }
@@ -119,6 +123,9 @@ func (s *Shard) Observe(state State) {
 	}
 	s.observePins(state.PinnedCatalogs)
 	s.state = state
+	if !s.isStateContinuous {
+		s.baseCatalog = s.getCatalogID()
+	}
 	s.isStateContinuous = s.hasState()
 }
 
