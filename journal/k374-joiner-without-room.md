@@ -14,7 +14,7 @@ The files that a node keeps without a replica count as room. Without that, a mem
 The first version let a node join while its room was unknown. It passed its test and failed on real processes, because a new node counts as healthy before its first frame. A join now waits for that frame.
 The second failed there too, because a node first measured its disk 250 ms after its start. It now does so before its first frame.
 
-Several leaders can still fill one joiner at the same moment, and writes can fill it later. For those cases, and below version 6, the command names the node that lacks the most files, with its room.
+Several leaders could still fill one joiner at the same moment ([K420](k420-joiner-overfilled.md)), and writes can fill it later. For that case, and below version 6, the command names the node that lacks the most files, with its room.
 
 **Cost.** About 7 bytes in each frame that has a clock reading. A dead member is no longer replaced while no node has room for its files; before, the replacement voted without them.
 

@@ -23,6 +23,18 @@ func init() {
 			original: " && c.hasAllButOldFiles(member)",
 		},
 		{
+			name: "limited_successor_is_exempt", file: "filesync/copies.go", testName: "TestFormerMemberKeepsItsFilesUntilItsSuccessorHasThem",
+			original: "member.report.completeIndex > 0 ||", replacement: "true ||",
+		},
+		{
+			name: "successor_without_a_report_is_exempt", file: "filesync/copies.go", testName: "TestFormerMemberKeepsItsFilesUntilItsSuccessorHasThem",
+			original: "return !slices.ContainsFunc(c.formerMembers,", replacement: "return true || !slices.ContainsFunc(c.formerMembers,",
+		},
+		{
+			name: "joiner_accepts_any_archive", file: "engine/state_copy.go", testName: "TestJoinerRefusesAStateWhoseFilesNoLongerFit",
+			original: "uint64(archiveBytes) > roomBytes", replacement: "false",
+		},
+		{
 			name: "merged_file_is_reported_unchecked", file: "filesync/member.go", testName: "TestMembersRefuseAMergedFileThatLacksARecord",
 			original: " && s.isChecked(lane)",
 		},

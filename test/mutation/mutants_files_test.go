@@ -70,7 +70,7 @@ func init() {
 			original: "if needsAllFiles && ", replacement: "if false && needsAllFiles && ",
 		},
 		{
-			name: "release_needs_no_write_quorum", file: "filesync/copies.go", testName: "TestFormerMemberKeepsItsFilesWhileOnlyAMinorityHasThem",
+			name: "release_needs_no_write_quorum", file: "filesync/copies.go", testName: "TestReleaseNeedsAWriteQuorumBesideExemptMembers",
 			original: "return c.isWriteQuorum(hasAllFiles)", replacement: "return true",
 		},
 		{

@@ -234,19 +234,18 @@ func TestSubstituteCountsOnlyIfItsKeeperHasItsMissingFiles(t *testing.T) {
 	if kvtest.GetTestVersion(t) < protocol.Version6 {
 		t.Skip("keepers and substitutes name their catalogs from protocol version 6")
 	}
-	t.Run("a file is in its first state and not on the keeper", func(t *testing.T) {
+	t.Run("its state copy lists a file that the keeper lacks", func(t *testing.T) {
 		c := startMovableCluster(t)
 		substitute := c.replaceSlowMember()
-		c.stallFileCopies(substitute)
 		c.addFiles(1, 1)
-		c.Advance(settleDelay)
 		// Without a log, the substitute returns by a state copy.
 		c.crash(substitute)
 		c.nodes[substitute].disk = memfs.New()
 		c.start(substitute)
-		c.waitForRecovery(substitute)
-		c.Advance(settleDelay)
+		c.stallFileCopies(substitute)
+		c.Advance(10 * time.Second)
 		c.expectIncompleteMembers(filesync.IncompleteMember{Node: substitute, IsFetching: true})
+		c.resumeFileCopies(substitute)
 		c.waitForExactFiles(1, substitute)
 	})
 	t.Run("it fails to fetch a new file", func(t *testing.T) {
@@ -260,4 +259,41 @@ func TestSubstituteCountsOnlyIfItsKeeperHasItsMissingFiles(t *testing.T) {
 		c.Advance(settleDelay)
 		c.expectIncompleteMembers(filesync.IncompleteMember{Node: substitute, Keeper: 3})
 	})
+}
+
+func TestJoinerRefusesAStateWhoseFilesNoLongerFit(t *testing.T) {
+	if kvtest.GetTestVersion(t) < protocol.Version6 {
+		t.Skip("nodes report their room from protocol version 6")
+	}
+	c := startMovableCluster(t)
+	archiveBytes := c.getStatus(1).Archive.FileBytes
+	c.assignDataShard(1, 2, 4)
+	// The leader decides by the last report, as if another leader's join had just taken the room.
+	c.WaitUntil("node 4 is in the table", func() bool { return slices.Contains(c.listMembers(), 4) })
+	c.nodes[4].engine.SetFreeSpace(engine.FreeSpace{MemoryBytes: 1 << 30, DiskBytes: archiveBytes / 2})
+	c.Advance(10 * time.Second)
+	table := c.getStatus(1).Table
+	if table.GetVotes(4) != 0 || table.GetVotes(3) == 0 {
+		t.Fatalf("the table is %+v, expected that node 3 keeps its votes while node 4 has no room for %d bytes", table, archiveBytes)
+	}
+	c.nodes[4].engine.SetFreeSpace(engine.FreeSpace{MemoryBytes: 1 << 30, DiskBytes: 2 * archiveBytes})
+	c.waitForMembers(1, 2, 4)
+	c.waitForExactFiles(1, 4)
+}
+
+func TestJoinerCountsTheReserveOfFilesThatItsHostHasNotSampled(t *testing.T) {
+	if kvtest.GetTestVersion(t) < protocol.Version6 {
+		t.Skip("nodes report their room from protocol version 6")
+	}
+	c := startMovableCluster(t)
+	listedBytes := c.getStatus(2).Archive.FileBytes
+	measureRoom := func(space engine.FreeSpace) uint64 {
+		c.nodes[2].engine.SetFreeSpace(space)
+		return c.nodes[2].engine.GetArchiveRoomForTest()
+	}
+	expected := measureRoom(engine.FreeSpace{DiskBytes: 4 * listedBytes, ReserveGrowthBytes: 9 * listedBytes, ListedBytes: listedBytes})
+	actual := measureRoom(engine.FreeSpace{DiskBytes: 5 * listedBytes, ReserveGrowthBytes: 10 * listedBytes})
+	if actual != expected || expected == 0 {
+		t.Fatalf("the room is %d bytes before the sample and %d after it, expected equal positive values", actual, expected)
+	}
 }

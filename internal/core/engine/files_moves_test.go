@@ -126,3 +126,55 @@ func TestSubstituteFetchesOldFilesOnlyForALostMember(t *testing.T) {
 	c.crash(3)
 	c.waitForExactFiles(1, substitute)
 }
+
+func TestFormerMemberKeepsItsFilesUntilItsSuccessorHasThem(t *testing.T) {
+	for name, addFault := range map[string]func(*cluster){
+		"limited": func(c *cluster) { c.nodes[4].engine.SetResourceLimit("the disk is nearly full") },
+		"down":    func(c *cluster) { c.crash(4) },
+		"down before the leader's term": func(c *cluster) {
+			c.crash(4)
+			c.restartProcess(1, 2)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startMovableCluster(t)
+			c.stallFileCopies(4, 5)
+			c.assignDataShard(1, 2, 4)
+			c.waitForMembers(1, 2, 4)
+			c.crash(5)
+			// Node 3 cannot return as a substitute, whose files would stay for that reason.
+			c.nodes[3].engine.SetResourceLimit("the disk is nearly full")
+			addFault(c)
+			c.Advance(10 * time.Second)
+			lacksCopies := c.getStatus(1).Archive.LacksCopies || c.getStatus(2).Archive.LacksCopies
+			if c.countStoredFiles(3) != oldFileCount || !lacksCopies {
+				t.Fatalf("node 3 has %d files and LacksCopies is %v, expected %d and true", c.countStoredFiles(3), lacksCopies, oldFileCount)
+			}
+			c.start(4)
+			c.waitForExactFiles(1, 4)
+			c.WaitUntil("node 3 has deleted its files", func() bool { return c.countStoredFiles(3) == 0 })
+		})
+	}
+}
+
+func TestReleaseNeedsAWriteQuorumBesideExemptMembers(t *testing.T) {
+	c := startMovableCluster(t)
+	c.stallFileCopies(4, 5)
+	c.assignDataShard(1, 2, 4)
+	c.waitForMembers(1, 2, 4)
+	c.Partition(3)
+	c.resumeFileCopies(4)
+	c.waitForExactFiles(1, 4)
+	c.Advance(settleDelay)
+	c.stallFileCopies(4)
+	c.addFiles(1, 1)
+	c.crash(2)
+	c.nodes[4].engine.SetResourceLimit("the disk is nearly full")
+	c.nodes[5].engine.SetResourceLimit("the disk is nearly full")
+	c.Advance(7 * time.Second)
+	c.Heal()
+	c.Advance(4 * time.Second)
+	if c.countStoredFiles(3) != oldFileCount {
+		t.Fatalf("node 3 has %d files, expected all %d while only the leader has the archive", c.countStoredFiles(3), oldFileCount)
+	}
+}

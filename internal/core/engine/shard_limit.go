@@ -32,6 +32,8 @@ type FreeSpace struct {
 	MemoryBytes, DiskBytes int64
 	// ReserveGrowthBytes is how far further archive files can raise the disk limit, which they do byte for byte.
 	ReserveGrowthBytes int64
+	// ListedBytes is the DiskUsage.ArchiveBytes from which the host has computed DiskBytes and ReserveGrowthBytes.
+	ListedBytes int64
 }
 
 type shardLimits struct {
@@ -51,8 +53,10 @@ func (e *Engine) SetFreeSpace(space FreeSpace) {
 	e.shardLimits.freeSpace = space
 	e.shardLimits.isMeasured = true
 	e.env.Files.SetFreeDiskBytes(space.DiskBytes)
-	roomBytes := e.env.Files.MeasureRoomBytes()
-	e.shardLimits.archiveRoomBytes = max(roomBytes/2, roomBytes-space.ReserveGrowthBytes)
+	// The replicas that have joined since the host's sample will raise the disk limit too.
+	pendingGrowthBytes := min(max(e.env.Files.GetListedBytes()-space.ListedBytes, 0), space.ReserveGrowthBytes)
+	roomBytes := max(e.env.Files.MeasureRoomBytes()-pendingGrowthBytes, 0)
+	e.shardLimits.archiveRoomBytes = max(roomBytes/2, roomBytes-(space.ReserveGrowthBytes-pendingGrowthBytes))
 }
 
 func (l *shardLimits) getArchiveRoom() (roomBytes uint64) {
@@ -60,6 +64,11 @@ func (l *shardLimits) getArchiveRoom() (roomBytes uint64) {
 		return math.MaxInt64
 	}
 	return uint64(l.archiveRoomBytes)
+}
+
+// reserveArchiveRoom counts the files of a new replica until the next measurement does.
+func (l *shardLimits) reserveArchiveRoom(archiveBytes int64) {
+	l.archiveRoomBytes = max(l.archiveRoomBytes-archiveBytes, 0)
 }
 
 func (e *Engine) updateShardLimits() {

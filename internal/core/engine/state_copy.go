@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/planner"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
 	"bunting.example/wqkv/internal/core/shard"
@@ -114,8 +116,19 @@ func (e *Engine) ReceiveStateCopy(from quorum.NodeID, header []byte, store *kv.S
 		e.host.DeleteCheckpoint(checkpointID)
 		return err
 	}
+	// Each leader has compared only its own joins with this node's last report of its room.
+	archiveBytes := planner.AddArchiveOverhead(target.MeasureJoinArchiveBytes(&message, store))
+	roomBytes := e.shardLimits.getArchiveRoom()
+	if e.env.ProtocolVersion >= protocol.Version6 && uint64(archiveBytes) > roomBytes {
+		e.host.DeleteCheckpoint(checkpointID)
+		return fmt.Errorf("shard %d needs %d bytes for its archive files, and the disk has room for %d: free or enlarge it", message.Shard, archiveBytes, roomBytes)
+	}
 	e.markDirty(target)
-	return target.ReceiveStateCopy(from, &message, shard.Checkpoint{ID: checkpointID, SizeBytes: sizeBytes, Store: store})
+	err = target.ReceiveStateCopy(from, &message, shard.Checkpoint{ID: checkpointID, SizeBytes: sizeBytes, Store: store})
+	if target.GetCheckpointID() == checkpointID {
+		e.shardLimits.reserveArchiveRoom(archiveBytes)
+	}
+	return err
 }
 
 func (e *Engine) findLoadingShard(checkpointID uint64) *hostedShard {

@@ -74,17 +74,31 @@ func (c *coordinator) advanceReleases() {
 	})
 }
 
-// areCopiesRestored reports that a write quorum has all files, and so has each other member that is fetching them and can.
+// areCopiesRestored reports that a write quorum has all files, and so has each other member that needs them and is not exempt.
 func (c *coordinator) areCopiesRestored(hasAllFiles func(*memberState) bool) bool {
 	for index := range c.members {
 		member := &c.members[index]
-		health := c.shard.getHealth(member.node)
 		needsAllFiles := c.needsAllFiles(member.node)
-		if needsAllFiles && !health.Down && !health.Limited && !hasAllFiles(member) {
+		if needsAllFiles && !hasAllFiles(member) && !c.isExempt(member) {
 			return false
 		}
 	}
 	return c.isWriteQuorum(hasAllFiles)
+}
+
+// isExempt reports that member is down or limited, and so cannot show its files, but has had the archive.
+// One that has not may be the successor of a node that is about to delete its copies.
+func (c *coordinator) isExempt(member *memberState) bool {
+	s := c.shard
+	health := s.getHealth(member.node)
+	if !health.Down && !health.Limited {
+		return false
+	}
+	if member.report.offerSequence == 0 {
+		// Nothing is known of its files, which matters only to a node that waits for its release.
+		return !slices.ContainsFunc(c.formerMembers, func(former formerMember) bool { return !s.isIntended(former.node) })
+	}
+	return member.report.completeIndex > 0 || member.report.coverage >= coversAvailable
 }
 
 // updateShortage reports whether the substitutes must fetch the old files.

@@ -82,6 +82,9 @@ func (n *Node) MeasureRoomBytes() int64 {
 	return max(roomBytes, 0)
 }
 
+// GetListedBytes returns the size of the catalogs of all replicas.
+func (n *Node) GetListedBytes() int64 { return n.listedBytes }
+
 // GetTailBytes returns the size of the tails of all replicas, without the frozen ones.
 func (n *Node) GetTailBytes() int64 { return n.tailBytes }
 

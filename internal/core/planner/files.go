@@ -16,6 +16,9 @@ type ArchiveRooms interface {
 // archiveOverheadPercent covers the reserves of a node's disk, which grow with its archive.
 const archiveOverheadPercent = 105
 
+// AddArchiveOverhead returns the room that a joiner needs for files of archiveBytes.
+func AddArchiveOverhead(archiveBytes int64) int64 { return archiveOverheadPercent * archiveBytes / 100 }
+
 // awaitsArchiveRoom reports that node has yet to say whether the shard's files fit. A new peer counts as healthy before its first frame.
 func (s *shardPlan) awaitsArchiveRoom(node quorum.NodeID) bool {
 	if s.view.ArchiveBytes == 0 {
@@ -33,7 +36,7 @@ func (s *shardPlan) hasArchiveRoom(node quorum.NodeID) bool {
 	}
 	roomBytes, isKnown := s.view.Rooms.GetArchiveRoom(node)
 	_, joinBytes := s.budget.sumJoinBytes(node)
-	return !isKnown || uint64(archiveOverheadPercent*(s.view.ArchiveBytes+joinBytes)/100) <= roomBytes
+	return !isKnown || uint64(AddArchiveOverhead(s.view.ArchiveBytes+joinBytes)) <= roomBytes
 }
 
 // mustAwaitFiles reports that table removes a responsive member before a write quorum of the rest has the files.

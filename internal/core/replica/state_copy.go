@@ -100,6 +100,13 @@ func (r *Replica) ReceiveStateCopy(from quorum.NodeID, message *Message, checkpo
 	return nil
 }
 
+// IsJoinedByStateCopy reports that this replica has no data, and no votes in the state copy with the given header.
+func (r *Replica) IsJoinedByStateCopy(header *Message) bool {
+	reader := codec.NewReader(header.Payload)
+	config := readBase(&reader).Config
+	return reader.Err() == nil && !r.HasData() && config.Table.GetVotes(r.env.Self) == 0 && config.Old.GetVotes(r.env.Self) == 0
+}
+
 // wasSentBeforeRemoval reports that a state copy may be a delayed duplicate, which must not revive the replica.
 // A current leader of a later term than the tombstone's has the removal in its log, so it has added the replica again.
 // Its state can still precede the removal, until it commits an entry, for which it may need this replica.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bunting.example/wqkv/internal/core/historyfile"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
@@ -83,6 +84,19 @@ func (s *Shard) ReceiveStateCopy(from quorum.NodeID, header *replica.Message, ch
 		s.env.Host.ReleaseCheckpoint(checkpoint.ID)
 	}
 	return err
+}
+
+// MeasureJoinArchiveBytes returns the size of the files that store lists if its state copy makes this node a new member, and otherwise 0.
+// store may be nil, which it is only in place of an earlier state.
+func (s *Shard) MeasureJoinArchiveBytes(header *replica.Message, store *kv.Store) (archiveBytes int64) {
+	if store == nil || !s.replica.IsJoinedByStateCopy(header) {
+		return 0
+	}
+	catalogs := historyfile.Catalogs{Outcomes: *store.GetOutcomes().GetCatalog(), History: *store.GetHistory().GetCatalog()}
+	for listed := range catalogs.IterateFiles {
+		archiveBytes += listed.GetFileBytes()
+	}
+	return archiveBytes
 }
 
 // FinishStateLoad passes the content of the checkpoint while IsLoading, or nil if it cannot be loaded.

@@ -106,6 +106,7 @@ func computeGCPercent(liveBytes int64) int64 {
 // measureFreeSpace returns the data that the node can add, and the reason to refuse new data, or "".
 func (n *Node) measureFreeSpace(liveBytes int64, wasLimited bool) (space engine.FreeSpace, limitMessage string) {
 	maxLiveBytes := n.config.MemoryLimitBytes / 100 * maxLiveHeapPercent
+	listedBytes := n.archive.listedBytes.Load()
 	minFreeBytes := n.GetDiskLimitBytes()
 	minInodeCount := uint64(minFreeInodes)
 	if wasLimited {
@@ -114,7 +115,8 @@ func (n *Node) measureFreeSpace(liveBytes int64, wasLimited bool) (space engine.
 		minFreeBytes += min(minFreeBytes/100*hysteresisPercent, maxDiskHysteresisBytes)
 	}
 	space = engine.FreeSpace{MemoryBytes: max(maxLiveBytes-liveBytes, 0), DiskBytes: math.MaxInt64}
-	space.ReserveGrowthBytes = max(oneShardMergeBytes-n.archive.listedBytes.Load(), 0)
+	space.ListedBytes = listedBytes
+	space.ReserveGrowthBytes = max(oneShardMergeBytes-listedBytes, 0)
 	freeDiskBytes, diskErr := n.store.FreeBytes()
 	if diskErr == nil {
 		space.DiskBytes = max(freeDiskBytes-minFreeBytes, 0)

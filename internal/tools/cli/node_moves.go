@@ -111,7 +111,9 @@ func describeAwaitedFiles(status *wqkvv1.ClusterStatus) string {
 	isFetching := map[string]bool{}
 	for _, shard := range status.GetShards() {
 		for _, member := range shard.GetIncompleteMembers() {
-			isFetching[member.Node] = isFetching[member.Node] || shard.LacksArchiveCopies && member.Fetching
+			// A limited member does not count as fetching, and is awaited too.
+			isAwaited := member.Fetching || slices.Contains(shard.IntendedMembers, member.Node)
+			isFetching[member.Node] = isFetching[member.Node] || shard.LacksArchiveCopies && isAwaited
 		}
 	}
 	var last *wqkvv1.NodeSummary
