@@ -51,7 +51,8 @@ func TestTruncatedReportIsRefused(t *testing.T) {
 func TestReportWithOldFilesRoundTrips(t *testing.T) {
 	_, expected := buildSamples(t)
 	expected.oldFiles = oldFiles{catalog: catalogID{appliedIndex: 6, nameSum: 1 << 63}, otherFilesIndex: 7}
-	decoded, err := decodeReport(expected.appendTo(nil))
+	prefix := []byte("prefix")
+	decoded, err := decodeReport(expected.appendTo(prefix)[len(prefix):])
 	if err != nil || decoded != expected {
 		t.Errorf("got the report %+v and the error %v, expected %+v", decoded, err, expected)
 	}
