@@ -230,6 +230,7 @@ Bugs:
 - [k244-reserved-credit-stalls-link](k244-reserved-credit-stalls-link.md): K244. A credit that only a reservation refuses stalls its link.
 - [k308-capture-behind-uncommitted-hold](k308-capture-behind-uncommitted-hold.md): K308. A Capture behind its uncommitted Hold applied late.
 - [k309-capture-after-expires-at](k309-capture-after-expires-at.md): K309. A Capture applied after `expires_at` on slow links, and after a restore.
+- [k422-resent-hold-gets-second-timeout](k422-resent-hold-gets-second-timeout.md): K422. A hold that a restore had lost got a second timeout. Open without `first_sent_at`.
 - [k310-closed-hold-looked-applied](k310-closed-hold-looked-applied.md): K310. Lookup answered `applied` for a hold that was voided, had expired or was refunded.
 - [k311-lookup-went-back](k311-lookup-went-back.md): K311. Lookup answered `pending` after `applied`, and `voided` before the money had returned.
 - [k318-fee-recipe](k318-fee-recipe.md): K318. The fee recipe kept the fee of a failed order, or never ended.

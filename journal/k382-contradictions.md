@@ -38,15 +38,10 @@ The README, the checkout, concepts, API, history, import and the examples then r
 The page on payments still needs a new cluster, and now says so before its first command. It reuses the checkout's accounts and idempotency keys, and its `default_asset` is permanent. History and the wallet also ran after it.
 The runbook's restore of that cluster, with default settings, gave the same sums.
 
-## Open: a lost hold gets a second timeout
+## A lost hold got a second timeout
 
-The manual says that no `Capture` applies from `expires_at` on, also after a restore. It also says to resend a hold that a restore has lost.
-
-1. After a backup, a hold of 3 s opens with an idempotency key and `first_sent_at`. Its `Capture` 4 s later is rejected with `hold_expired`.
-2. The backup is restored, and the hold is resent unchanged. It opens with a new `expires_at`.
-3. The same `Capture` applies, 10 s after the first `expires_at`.
-
-The stronger statement is a promise, so the text is unchanged. A restored cluster could bound such a hold by `first_sent_at` plus its timeout. That has not been tried.
+The manual says that no `Capture` applies from `expires_at` on, also after a restore. It also says to resend a hold that a restore has lost, which gave the hold a new `expires_at`.
+The stronger statement is a promise, so this is a bug of the product: [K422](k422-resent-hold-gets-second-timeout.md).
 
 **Cost.** None.
 

@@ -6,8 +6,6 @@ The [README](../README.md#known-issues) has one row and one expected-failure tes
 
 **K319, suspected.** In the run of `016ca21` on 1,000 machines, one balance differed. It was probably a race in the benchmark, which is unproven. Only another run of that size, with `--record-deltas`, can say.
 
-**K382, a lost hold.** Of the manual's [25 contradictions](k382-contradictions.md), one is left, and it is a broken promise. A hold that a restore has lost gets a new timeout when it is resent, so a `Capture` can apply after the `expires_at` that the old cluster returned.
-
 **K393, gaps in the checks.**
 
 - No million simulator seeds have run on one core.

@@ -1,0 +1,101 @@
+package engine_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/outcome"
+)
+
+const resentHoldTimeout = time.Minute
+
+// startRestoredCluster returns a cluster whose restore has just finished, with a balance in each key.
+func startRestoredCluster(t *testing.T) *paymentCluster {
+	c := &paymentCluster{cluster: createCluster(t), from: []byte("from"), to: []byte("to")}
+	c.clusterMap.ProtocolVersion = protocol.Latest
+	c.sendMap(allNodes...)
+	c.waitForRecovery(allNodes...)
+	horizons := command.RestoreArguments{Step: command.RestoreIdentityHorizons, BackupID: 1, Records: new(outcome.Horizons).AppendTo(nil)}
+	fence := command.FenceArguments{HorizonMs: c.getUnixMs()}
+	for _, step := range []command.Command{buildRestoreStep(command.RestoreBegin), horizons.BuildCommand(), fence.BuildCommand(), buildRestoreStep(command.RestoreFinish)} {
+		c.ExpectStatus(c.Submit(1, step), command.StatusOK)
+	}
+	for _, key := range [][]byte{c.from, c.to} {
+		put := c.BuildPut("100")
+		put.Key = key
+		c.ExpectStatus(c.submitByKey(1, put), command.StatusOK)
+	}
+	return c
+}
+
+// openHoldSentAt opens a hold with legCount legs, and returns its expires_at.
+func (c *paymentCluster) openHoldSentAt(idempotencyKey string, firstSentMs int64, legCount int) int64 {
+	c.T.Helper()
+	hold := c.buildHold(idempotencyKey, resentHoldTimeout)
+	hold.FirstSentMs = firstSentMs
+	legs := []command.Leg{{From: c.from, To: c.to, Amount: 10}, {From: c.from, To: []byte("fee"), Amount: 1}}
+	if err := hold.SetLegs(legs[:legCount]); err != nil {
+		c.T.Fatal(err)
+	}
+	return c.ExpectStatus(c.submitByKey(1, hold), command.StatusOK).ExpiresAtMs
+}
+
+func TestHoldThatRestoreLostGetsNoSecondTimeout(t *testing.T) {
+	t.Parallel()
+	for legCount := 1; legCount <= 2; legCount++ {
+		t.Run(fmt.Sprint(legCount, " legs"), func(t *testing.T) {
+			c := startRestoredCluster(t)
+			restoredAtMs := c.getUnixMs()
+			if legCount > 1 {
+				c.convertToAccount(1, c.from)
+			}
+			c.Advance(10 * time.Second)
+			for _, test := range []struct {
+				idempotencyKey string
+				firstSentMs    int64
+			}{{"overdue", restoredAtMs - 90_000}, {"timely", restoredAtMs - 10_000}, {"fast caller", restoredAtMs + 5000}} {
+				expectedMs := test.firstSentMs + resentHoldTimeout.Milliseconds()
+				expiresAtMs := c.openHoldSentAt(test.idempotencyKey, test.firstSentMs, legCount)
+				if expiresAtMs != expectedMs {
+					t.Errorf("expires_at of the hold %q is %d, expected %d", test.idempotencyKey, expiresAtMs, expectedMs)
+				}
+			}
+			capture := c.buildPayment(command.Capture, "overdue")
+			capture.Capture.Amount = 0
+			message := c.ExpectStatus(c.submitByKey(1, capture), command.StatusUnavailable).Message
+			if !strings.Contains(message, "expires_at") {
+				t.Fatalf("the Capture is unavailable with the message %q, expected it to name expires_at", message)
+			}
+			c.ExpectStatus(c.submitByKey(1, c.buildPayment(command.Void, "overdue")), command.StatusOK)
+			if legCount == 1 {
+				capture = c.buildPayment(command.Capture, "timely")
+				capture.Capture.Amount = 0
+				c.submitByKey(1, capture)
+				c.WaitUntil("the hold is captured", func() bool { return c.getStatus(1).Store.Payments.TransitCount == 1 })
+			}
+			c.expectEqualReplicas()
+		})
+	}
+}
+
+func TestHoldThatNoRestoreLostGetsWholeTimeout(t *testing.T) {
+	t.Parallel()
+	expectWholeTimeout := func(c *paymentCluster, idempotencyKey string, firstSentMs int64) {
+		minMs := c.getUnixMs() + resentHoldTimeout.Milliseconds()
+		expiresAtMs := c.openHoldSentAt(idempotencyKey, firstSentMs, 1)
+		maxMs := c.getUnixMs() + resentHoldTimeout.Milliseconds()
+		if expiresAtMs < minMs || expiresAtMs > maxMs {
+			t.Errorf("expires_at of the hold %q is %d, expected %d to %d", idempotencyKey, expiresAtMs, minMs, maxMs)
+		}
+	}
+	ordinary := startPaymentCluster(t)
+	expectWholeTimeout(ordinary, "no restore", ordinary.getUnixMs()-1000)
+	restored := startRestoredCluster(t)
+	expectWholeTimeout(restored, "fast caller", restored.getUnixMs()+5000)
+	restored.Advance(command.MaxRequestIDLead + 2*time.Second)
+	expectWholeTimeout(restored, "after the horizon", restored.getUnixMs()-1000)
+}
