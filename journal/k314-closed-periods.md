@@ -23,3 +23,6 @@ An `end_time` up to 10 minutes ahead is ambiguous, since a caller's clock may ha
 A caller that passes an `end_time` of a few seconds or minutes ahead to mean "until now" must omit it.
 
 **Tests.** `periods_test.go` in package `engine`. The simulator's clients list periods at their end, and its oracle requires that no later record belongs to one.
+
+**A gap at version 5,** found by seed 109809. A listing that arrived while history was being turned on skipped the check of its end, and missed a change that was proposed after its arrival and before that end.
+The leader now also requires, when it answers, that the listing arrived after the end. `TestPeriodIsRefusedBeforeItsEndWhileHistoryIsTurnedOn` shows it.

@@ -31,3 +31,11 @@ func init() {
 		mutants = append(mutants, added)
 	}
 }
+
+func init() {
+	mutants = append(mutants, mutant{
+		name: "period_is_listed_before_its_end_at_version_5", file: "core/shard/periods.go",
+		original: " && hasArrivedAfterEnd:", replacement: " && (hasArrivedAfterEnd || true):",
+		testPackage: "core/engine", testName: "TestPeriodIsRefusedBeforeItsEndWhileHistoryIsTurnedOn",
+	})
+}

@@ -87,3 +87,17 @@ func TestPeriodOfWrongClocksDatesNoLaterChange(t *testing.T) {
 	c.incrementSource(1, 1)
 	c.expectNewestRecord(3, sourceShard, history.KindAdd, startMs)
 }
+
+// The listing arrives while history is still off in the applied state, so nothing compares its end with the clock then.
+func TestPeriodIsRefusedBeforeItsEndWhileHistoryIsTurnedOn(t *testing.T) {
+	t.Parallel()
+	for _, version := range []protocol.Version{protocol.Version5, protocol.Version6} {
+		c := startPaymentClusterAt(t, version)
+		c.setDisksStalled(true, allNodes...)
+		c.setSetting("history_retention", "720h", allNodes...)
+		c.Advance(50 * time.Millisecond)
+		listing := c.submitPeriod(1, math.MinInt64, c.getUnixMs()+time.Minute.Milliseconds())
+		c.setDisksStalled(false, allNodes...)
+		c.ExpectStatus(listing, command.StatusUnavailable)
+	}
+}

@@ -55,8 +55,11 @@ type closingPeriod struct {
 // Below protocol version 6 there is no such entry, and the leader answers once it has applied its log: its later entries have later times.
 func (s *Shard) refuseOpenPeriod(read request, body []byte) bool {
 	decoded := decodeRead(body)
+	listing := decoded.GetListChanges()
+	// The read has waited only for the entries before its arrival, and submitListChanges admits any end while history is off.
+	hasArrivedAfterEnd := listing.EndMs <= s.readChangeTimeMs()-(s.env.Now-read.receivedAt).Milliseconds()
 	switch {
-	case !s.hasOpenPeriod(decoded.GetListChanges()) || s.IsLeader() && s.getVersion() < protocol.Version6:
+	case !s.hasOpenPeriod(listing) || s.IsLeader() && s.getVersion() < protocol.Version6 && hasArrivedAfterEnd:
 		return false
 	case !s.IsLeader() && s.GetLeader() != 0:
 		s.redirect(read, s.GetLeader())

@@ -64,6 +64,12 @@ func (w *retainedWrite) isCanceledAfterExpiry(request *command.Command, result *
 	return w != nil && w.givenUpAt != 0 && w.recordedAt == 0 && request.Kind.HasOwnIdentity() && result.Reason == command.ReasonCanceled
 }
 
+// isExpiredAgain reports that request is a Resolve without first_sent_at of a write whose only record stems from the answer "expired".
+// A dated request may since have shown that the write was never forgotten, but this one cannot.
+func (w *retainedWrite) isExpiredAgain(request *command.Command) bool {
+	return w.givenUpAt != 0 && w.recordedAt == w.givenUpAt && request.Kind == command.Resolve && request.GetResolvedWrite().FirstSentMs == 0
+}
+
 // mayForget reports whether the shard may be unable to tell, at the time at, whether write has been executed.
 func (o *shardOracle) mayForget(write *retainedWrite, at time.Duration) bool {
 	if write.recordedAt == 0 {
@@ -92,7 +98,7 @@ func (o *shardOracle) followRefusal(request *command.Command, result *command.Re
 	case write.isCanceledAfterExpiry(request, result):
 		c.count("write canceled after Resolve said expired")
 		return true
-	case isExpiredResult(result) && o.mayForget(write, entry.appendedAt):
+	case isExpiredResult(result) && (o.mayForget(write, entry.appendedAt) || write.isExpiredAgain(request)):
 		o.followExpiredResult(write, request, entry)
 		return true
 	default:
