@@ -14,6 +14,7 @@ With only that, the joiner still took 282 MiB. The disk limit grows with the lis
 
 **Cost.** A refused state is sent again until the join is cancelled after 2 minutes. A move ends only once a member that is limited or down without the archive has it, or has been replaced.
 The same holds for any member that has been down for the whole term of the leader.
+An independent model-run test of the fix found that `node replace` then waited without a cause, when a shard's leader died during the move. The command now names that member (`TestRemovalNamesDeadMemberWhoseArchiveIsUnknown`).
 
 **What remains.** A new leader hears a former member within a second. Until then, a successor that is down does not delay `node remove`. The former member deletes no file in that case.
 

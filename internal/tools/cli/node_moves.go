@@ -106,7 +106,8 @@ func describeBlockers(status *wqkvv1.ClusterStatus, leavingName string) string {
 	return clauses
 }
 
-// describeAwaitedFiles returns a clause for the node that lacks the most archive files in the shards with too few copies, or "".
+// describeAwaitedFiles returns a clause for the node that lacks the most archive files in the shards with too few copies,
+// or else for an incomplete member that is down, or "".
 func describeAwaitedFiles(status *wqkvv1.ClusterStatus) string {
 	isFetching := map[string]bool{}
 	for _, shard := range status.GetShards() {
@@ -123,6 +124,12 @@ func describeAwaitedFiles(status *wqkvv1.ClusterStatus) string {
 		}
 	}
 	if last == nil {
+		// A node that is down reports no missing bytes.
+		for _, node := range status.GetNodes() {
+			if isFetching[node.Name] && node.Health == clusterstatus.Down {
+				return "; " + clusterstatus.AppendRemedy(fmt.Sprintf("%s may lack archive files and is %s", node.Name, clusterstatus.FormatHealth(node)), node)
+			}
+		}
 		return ""
 	}
 	missingBytes := last.Archive.MissingBytes

@@ -75,6 +75,22 @@ func TestRemovalNamesUnavailableFiles(t *testing.T) {
 	requireSubstring(t, describeBlockers(status, "n2"), "n6 has yet to fetch 400 MiB of archive files, and has room for 20 MiB")
 }
 
+func TestRemovalNamesDeadMemberWhoseArchiveIsUnknown(t *testing.T) {
+	shard := &wqkvv1.ShardStatus{IntendedMembers: []string{"n1"}, IncompleteMembers: []*wqkvv1.IncompleteMember{{Node: "n1"}}}
+	status := &wqkvv1.ClusterStatus{
+		Shards: []*wqkvv1.ShardStatus{shard},
+		Nodes:  []*wqkvv1.NodeSummary{{Name: "n0", Health: "down"}, {Name: "n1", Health: "down"}},
+	}
+	if actual := describeBlockers(status, "n2"); actual != "" {
+		t.Errorf("the blockers are %q, expected none while the shard has enough copies", actual)
+	}
+	shard.LacksArchiveCopies = true
+	const expected = "; n1 may lack archive files and is down: if this lasts, repair it or run 'wqkv node replace n1 ADDRESS'"
+	if actual := describeBlockers(status, "n2"); actual != expected {
+		t.Errorf("the blockers are %q, expected %q", actual, expected)
+	}
+}
+
 func TestMembershipChangeFindsJoiningNodeByNameAndNamesItsBlockers(t *testing.T) {
 	status := &wqkvv1.ClusterStatus{
 		Nodes:        []*wqkvv1.NodeSummary{{Name: "new", Address: "advertised:1", Health: "healthy"}},
