@@ -467,6 +467,7 @@ Bugs:
 - [k373-metrics-omit-payments](k373-metrics-omit-payments.md): K373. The request metrics omit payments.
 - [k374-joiner-without-room](k374-joiner-without-room.md): K374. `node replace` waited for good on a small disk, and named no cause.
 - [k420-joiner-overfilled](k420-joiner-overfilled.md): K420. A joiner took more files than fit, and the old node deleted its copies.
+- [k423-node-tail-reserve](k423-node-tail-reserve.md): K423. The reserves of the shards' tails together exceed the memory.
 - [k392-version-5-changed-after-release](k392-version-5-changed-after-release.md): K392. Version 5 changed after its release.
 - [k406-removed-node-decides-from-old-map](k406-removed-node-decides-from-old-map.md): K406. `drop-file` through a removed node discards a file that a member has.
 - [k407-removed-node-moves-successor](k407-removed-node-moves-successor.md): K407. A removed node's process overwrites the address of its successor.

@@ -29,6 +29,7 @@ A wrong wall clock can then remove at most what that retention would if it were 
 
 A node that leads a shard with newer settings than its map reads the committed map. If that lacks them too, it was rolled back, and the node commits them again, with the longer of each retention.
 The command repeats its change until the confirmed map has it, so such a repair cannot replace it unnoticed.
+The repair does not repeat a lost `off`. A shard that never logged it keeps its history, without a gap, since the rollback may have been meant to save that.
 
 **Cost.** One entry per shard and change, a section in each checkpoint, and a few numbers in the map, all from protocol version 6. The command takes at least one round of status queries, and fails while any shard has no quorum.
 A write compares two revisions.

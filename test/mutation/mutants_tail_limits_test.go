@@ -18,6 +18,14 @@ func init() {
 			original: "(isBalance || ", replacement: "(isBalance || true || ",
 		},
 		{
+			name: "deletes_ignore_node_tail_reserve", file: "core/shard/tail_reserve.go", testName: "TestShardsOfLimitedNodesShareOneTailReserve",
+			original: "if s.HasCapacity() {", replacement: "if true {",
+		},
+		{
+			name: "node_tail_reserve_binds_nodes_with_room", file: "core/shard/tail_reserve.go", testName: "TestNodeTailReserveStopsClosingsOnlyAtAResourceLimit",
+			original: "if s.HasCapacity() {", replacement: "if false {",
+		},
+		{
 			name: "oversized_tail_is_built", file: "core/filesync/tasks.go", testName: oversized,
 			original: "return state.isFrozenOversized(kind) && ", replacement: "return false && ",
 		},

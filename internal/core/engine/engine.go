@@ -82,6 +82,7 @@ func New(config Config, host Host, restored *Restored, now Time) *Engine {
 	}
 	e.rounds.Init(&e.env.Env, (*roundHost)(e))
 	e.env.MaxTailBytes = e.options.MaxTailBytes
+	e.env.MaxNodeTailBytes = e.options.MaxNodeTailBytes
 	e.env.Files.Init(&e.env.Env, (*archiveHost)(e), e.options.Archive)
 	e.env.Lookups.Init(e.self, e.bootID, e.options.Archive.FilterBytes, (*lookupHost)(e))
 	healthConfig := health.DefaultConfig()

@@ -116,6 +116,8 @@ type Options struct {
 	// MaxTailBytes bounds the outcomes, and the history, that a shard takes while their frozen tail waits for a file,
 	// and so the next file. It must exceed the sizes at which Archive freezes them.
 	MaxTailBytes int64
+	// MaxNodeTailBytes bounds the tails of all replicas, with the frozen ones, while a shard's nodes are limited and may save no file.
+	MaxNodeTailBytes int64
 }
 
 // DefaultOptions returns the production settings.
@@ -135,5 +137,6 @@ func DefaultOptions() Options {
 		MaxPendingBytes:        128 << 20,
 		Archive:                filesync.DefaultOptions(),
 		MaxTailBytes:           32 << 20,
+		MaxNodeTailBytes:       16 << 30,
 	}
 }

@@ -43,6 +43,8 @@ type Node struct {
 	tailBytes, listedBytes, outcomeBytes int64
 	archivingCount                       int
 	budgetAt                             time.Duration
+	// frozenBytes is the sum of the frozen tails, which tailBytes omits.
+	frozenBytes int64
 	// freeDiskBytes is the latest argument of SetFreeDiskBytes.
 	freeDiskBytes int64
 
@@ -87,6 +89,9 @@ func (n *Node) GetListedBytes() int64 { return n.listedBytes }
 
 // GetTailBytes returns the size of the tails of all replicas, without the frozen ones.
 func (n *Node) GetTailBytes() int64 { return n.tailBytes }
+
+// GetUnarchivedBytes returns the size of the tails of all replicas, with the frozen ones.
+func (n *Node) GetUnarchivedBytes() int64 { return n.tailBytes + n.frozenBytes }
 
 // Tick does the periodic work that concerns no single shard.
 func (n *Node) Tick() {

@@ -51,6 +51,10 @@ func (s *State) isFrozenOversized(kind archive.Kind) bool {
 // sumTailBytes omits the frozen tails.
 func (s *State) sumTailBytes() int64 { return s.TailBytes + s.History.TailBytes }
 
+func (s *State) sumFrozenBytes() int64 {
+	return (*outcomeSeries)(&s.ArchiveStatus).getTails().frozenBytes + (*historySeries)(&s.History).getTails().frozenBytes
+}
+
 // needsFile reports whether an AddFile for extent would be accepted.
 func (s *State) needsFile(extent archive.Extent) bool {
 	return s.getSeries(extent.Kind).isMergeStep(extent) || s.getTails(extent.Kind).frozenExtent == extent

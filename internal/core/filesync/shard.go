@@ -110,6 +110,7 @@ func (s *Shard) NoteStateReplaced() {
 // Observe passes the applied state. It may be omitted while an apply job owns that.
 func (s *Shard) Observe(state State) {
 	s.node.tailBytes += state.sumTailBytes() - s.state.sumTailBytes()
+	s.node.frozenBytes += state.sumFrozenBytes() - s.state.sumFrozenBytes()
 	s.isStateContinuous = s.isStateContinuous && state.AppliedIndex >= s.state.AppliedIndex
 	if !state.Catalog.IsSame(&s.state.Catalog) {
 		s.observeCatalog(archive.OutcomeKind, state.AppliedIndex, func(added, removed fileVisitor) {

@@ -58,8 +58,8 @@ type Env struct {
 	Lookups lookup.Node
 	// HistoryIndexes serves every reader of the node's history files.
 	HistoryIndexes historyfile.IndexCache
-	// MaxTailBytes is that of engine.Options.
-	MaxTailBytes int64
+	// MaxTailBytes and MaxNodeTailBytes are those of engine.Options.
+	MaxTailBytes, MaxNodeTailBytes int64
 	// DataShardCount is 0 until the node has a map. Secret is for the shards that have none when this process leads them.
 	DataShardCount int
 	Secret         secret.Secret

@@ -23,6 +23,8 @@ const (
 	tailBudgetMemoryDivisor = 16
 	maxTailMemoryDivisor    = 32
 	mergedFileMemoryDivisor = 64
+	// nodeTailMemoryDivisor gives Options.MaxNodeTailBytes, half of which equals the budget of the tails and as much in frozen ones.
+	nodeTailMemoryDivisor = 4
 	// minTailHeadroomFactor lets a tail grow while the previous one becomes a file.
 	minTailHeadroomFactor = 4
 )
@@ -46,6 +48,7 @@ type archiveHost struct {
 
 func fitArchiveOptions(options *engine.Options, memoryLimitBytes int64) {
 	options.MaxTailBytes = min(options.MaxTailBytes, memoryLimitBytes/maxTailMemoryDivisor)
+	options.MaxNodeTailBytes = min(options.MaxNodeTailBytes, memoryLimitBytes/nodeTailMemoryDivisor)
 	files := &options.Archive
 	filterShareBytes := memoryLimitBytes / filterMemoryDivisor
 	files.FilterBytes = min(cmp.Or(files.FilterBytes, filterShareBytes), filterShareBytes)
