@@ -11,6 +11,7 @@ The [README](../README.md#known-issues) has one row and one expected-failure tes
 - No million simulator seeds have run on one core.
 - The independent checker covers no power loss, wrong clocks, TLS, `trust-disks` or salvage, and its long tests skip without `-replicas`.
 - The simulator's overload test has no margin on its pinned seed.
+- Since a payment waits 3 s for its votes, few seeds reach a timeout with a `Prepare` in flight. `TestLedgerSeeds` needs one `Inquire` that succeeds among its 40 seeds, and one commit had none.
 - The simulator checks no rows of a `Scan`, runs no AIO read, and its model of outcomes shares the product's code of apply.
 - `TestMain` of `./test` sets a tail size of 4 KiB by a variable that a local cluster does not pass to its nodes. So only the tests that pass the flag, or start their own processes, reach archive files.
 
@@ -20,7 +21,7 @@ The [README](../README.md#known-issues) has one row and one expected-failure tes
 |---|---|
 | K345, a node that is mostly down is never rebuilt | Fixed by [mostly-down nodes](mostly-down-nodes.md); its script passes |
 | K375, false statements of the status | Fixed by [the status in an incident](status-in-an-incident.md), as far as that entry lists them |
-| K343, K349 | Each script passed once on a busy machine. Their causes are unchanged, so the rows stay |
+| K349 | Its script passed twice on a busy machine. Its cause is unchanged, so the row stays |
 | K346 | Its script accepted a warning. The project's copy requires a refusal, and fails |
 | K19, overload through several streams | Its row had been removed. One later run on a busy machine had refusals again, and needs a quiet one |
 
