@@ -475,6 +475,8 @@ Bugs:
 - [k412-resumed-removal-hits-successor](k412-resumed-removal-hits-successor.md): K412. A suspended `node replace` removes the new node of that name.
 - [version-6](version-6.md): Version 6: what changed after a release must have a version of its own.
 - [search-for-lost-files-delays-readiness](search-for-lost-files-delays-readiness.md): The search for lost files kept every member unready.
+- [k424-removal-waits-for-other-member](k424-removal-waits-for-other-member.md): K424. The removal of a node waits for another member.
+- [k425-inquiries-overload](k425-inquiries-overload.md): K425. Inquiries keep a starved cluster overloaded.
 
 ## Security
 

@@ -23,4 +23,4 @@ A plain `Capture` or `Void` of a lost hold still stores nothing: its error settl
 The simulator's oracle fails on a write that applies after `expired`. But the simulator restores no backup, and 3,500 seeds without the fix did not reach the case, so only the scripted tests show it.
 
 **The oracle was too narrow once.** In seed 115754, a `Resolve` of a `Capture` without `first_sent_at` answered `expired`, the dated hold was then refused as `canceled`, and the same `Resolve` answered `expired` again.
-That is the rule above, but the oracle counted the retention from the new record. It now accepts that one repeat.
+That is the rule above, but the oracle counted the retention from the new record. It now accepts that repeat, and an undated `Capture` or `Void` in its place (seed 213679).

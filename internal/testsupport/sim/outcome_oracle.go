@@ -64,10 +64,16 @@ func (w *retainedWrite) isCanceledAfterExpiry(request *command.Command, result *
 	return w != nil && w.givenUpAt != 0 && w.recordedAt == 0 && request.Kind.HasOwnIdentity() && result.Reason == command.ReasonCanceled
 }
 
-// isExpiredAgain reports that request is a Resolve without first_sent_at of a write whose only record stems from the answer "expired".
+// isExpiredAgain reports that request is a Resolve, Capture or Void without first_sent_at of a write whose only record stems from the answer "expired".
 // A dated request may since have shown that the write was never forgotten, but this one cannot.
 func (w *retainedWrite) isExpiredAgain(request *command.Command) bool {
-	return w.givenUpAt != 0 && w.recordedAt == w.givenUpAt && request.Kind == command.Resolve && request.GetResolvedWrite().FirstSentMs == 0
+	if w.givenUpAt == 0 || w.recordedAt != w.givenUpAt {
+		return false
+	}
+	if request.Kind == command.Resolve {
+		return request.GetResolvedWrite().FirstSentMs <= 0
+	}
+	return request.Kind.IsClosing() && request.FirstSentMs <= 0
 }
 
 // mayForget reports whether the shard may be unable to tell, at the time at, whether write has been executed.
