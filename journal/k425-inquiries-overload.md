@@ -16,3 +16,4 @@
 |---|---|---|
 | 100,000 to 119,999 | `c155cad1` | 109809, [a period at version 5](k314-closed-periods.md); 115754, [the oracle](k305-write-applies-after-expired.md) |
 | 200,000 to 219,999 | `2732c33f` | 213679, the same oracle; 213932, this bug |
+| 300,000 to 319,999 | `70810a81` | 318643, [a tail beyond the oracle's bound](open-bugs.md) |

@@ -1,10 +1,13 @@
 # Open bugs without a row
 
-The [README](../README.md#known-issues) has one row and one expected-failure test for each open bug that a test can show. These are the others, and the scripts that stopped showing their bug without a fix of their own.
+The [README](../README.md#known-issues) has one row and one expected-failure test for each open bug that a test can show. These are the others, and the bugs that have no entry of their own.
 
 ## No test
 
 **K319, suspected.** In the run of `016ca21` on 1,000 machines, one balance differed. It was probably a race in the benchmark, which is unproven. Only another run of that size, with `--record-deltas`, can say.
+
+**Seed 318643, not explained.** A shard's tails of outcomes reach 24,585 bytes, where the oracle of K341 allows 24,576 for a limit of 2 KiB. The leader counts only applied outcomes, and the oracle allows 8 KiB for each tail's unapplied ones, which is an estimate.
+Whether that allowance or the admission is wrong has not been traced. The oracle is unchanged.
 
 **K393, gaps in the checks.**
 
@@ -15,11 +18,12 @@ The [README](../README.md#known-issues) has one row and one expected-failure tes
 - The simulator checks no rows of a `Scan`, runs no AIO read, and its model of outcomes shares the product's code of apply.
 - `TestMain` of `./test` sets a tail size of 4 KiB by a variable that a local cluster does not pass to its nodes. So only the tests that pass the flag, or start their own processes, reach archive files.
 
-## Scripts that pass without a fix of their own
+## Bugs without an entry of their own
 
 | Bug | State |
 |---|---|
 | K345, a node that is mostly down is never rebuilt | Fixed by [mostly-down nodes](mostly-down-nodes.md); its script passes |
+| K355, a periodic pass over all archive files | Fixed [with K301](k301-truncated-archive-files.md), and measured on an idle node. A loaded node with 300,000 files has not been measured |
 | K375, false statements of the status | Fixed by [the status in an incident](status-in-an-incident.md), as far as that entry lists them |
 | K349 | Its script passed twice on a busy machine. Its cause is unchanged, so the row stays |
 | K346 | Its script accepted a warning. The project's copy requires a refusal, and fails |
