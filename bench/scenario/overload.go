@@ -34,7 +34,7 @@ func measureOverload(r *run) error {
 	seconds := cmp.Or(r.seconds, 6)
 	surgeEnd, lastSecond := baseSeconds+seconds, 2*baseSeconds+seconds
 	config := r.buildHeavyConfig(r.selected.pattern, baseMultiple*r.saturation.rate, lastSecond)
-	config.Surge = loadgen.Surge{From: baseSeconds * time.Second, To: time.Duration(surgeEnd) * time.Second, Factor: r.multiple / baseMultiple}
+	config.Surges = []loadgen.Surge{{From: baseSeconds * time.Second, To: time.Duration(surgeEnd) * time.Second, Factor: r.multiple / baseMultiple}}
 	heavy, light := r.startHeavyLoad(config, 2*time.Second), r.startLightClient(lastSecond)
 	if err := r.finishRun(light, &heavy.load); err != nil {
 		return err

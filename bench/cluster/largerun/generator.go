@@ -14,6 +14,7 @@ import (
 
 	"bunting.example/wqkv/client"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/router"
 	"bunting.example/wqkv/internal/tools/loadgen"
 )
 
@@ -29,9 +30,10 @@ const (
 	gcPercent = 10
 )
 
-// generator is a machine's share of the load. Its router is shared by all steps, so that connections stay open.
+// generator is a machine's share of the load. Its routers are shared by all steps, so that connections stay open.
 type generator struct {
 	schedule
+	extraRouters []*router.Router
 	// verifyTimeout and fenceTimeout are fields so that tests can shorten them.
 	verifyTimeout, fenceTimeout time.Duration
 	// hasUnresolvedWrites means that a write of this generator has no definite outcome, and may be applied at any time.
@@ -41,7 +43,11 @@ type generator struct {
 func (m *machine) runGenerator(ctx context.Context) error {
 	debug.SetGCPercent(gcPercent)
 	g := &generator{schedule: schedule{m, m.newRouter()}, verifyTimeout: verifyTimeout, fenceTimeout: generatorJoinTimeout}
-	defer g.router.Close()
+	defer func() {
+		for _, opened := range append(g.extraRouters, g.router) {
+			opened.Close()
+		}
+	}()
 	startedAt := time.Now()
 	if m.getGeneratorIndex() == 0 {
 		if err := m.formCluster(ctx); err != nil {
@@ -112,6 +118,7 @@ func (g *generator) buildConfig(current *step) (config loadgen.Config, tenant in
 	if current.SendsTransfers {
 		config.Workload, config.WritePercent = loadgen.Payments, 100
 	}
+	config.WritePercent, config.Surges = cmp.Or(current.WritePercent, config.WritePercent), current.listSurges()
 	config.HistoryKeyCount, config.HistoryLimit = 2, maxHistoryEntries/config.GeneratorCount
 	if current.HotRate > 0 {
 		config.Workload, config.HotKey, config.HotOperation, config.HotRate = loadgen.Merchant, current.HotKey, current.HotOperation, current.HotRate
@@ -142,6 +149,17 @@ func (g *generator) runBench(ctx context.Context, current *step) error {
 		if err := waitUntilServing(ctx, store); err != nil {
 			return fmt.Errorf("wait for the proxy: %w", err)
 		}
+	}
+	for index := range current.ClientCount - 1 {
+		if index == len(g.extraRouters) {
+			g.extraRouters = append(g.extraRouters, g.newRouter())
+		}
+		if _, err := g.extraRouters[index].LoadMap(ctx); err != nil {
+			return err
+		}
+		extra := newTenantStore(g.extraRouters[index], tenant, current.CellCount)
+		extra.openConnections()
+		config.ExtraStores = append(config.ExtraStores, extra)
 	}
 	for range (current.HotClientCount + g.countGenerators() - 1) / g.countGenerators() {
 		hotStore, err := loadgen.OpenClientStore(ctx, client.Config{Endpoints: g.listEndpoints(), TLS: g.tls})

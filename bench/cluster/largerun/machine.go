@@ -74,7 +74,22 @@ func (m *machine) getEchoOffset() int  { return m.plan.NodesPerMachine }
 func (m *machine) getProxyOffset() int { return m.plan.NodesPerMachine + 1 }
 
 // getFaultGroup divides the storage machines into random sevenths.
-func (m *machine) getFaultGroup() int { return m.nodeNumbers[m.index*m.plan.NodesPerMachine] % 7 }
+func (m *machine) getFaultGroup(machineIndex int) int {
+	return m.nodeNumbers[machineIndex*m.plan.NodesPerMachine] % 7
+}
+
+// isSelected reports whether the faults of a phase apply to this machine.
+func (m *machine) isSelected(current *phase) bool {
+	if current.Group != m.getFaultGroup(m.index) {
+		return false
+	}
+	for index := range m.index {
+		if current.HasSingleMachine && m.getFaultGroup(index) == current.Group {
+			return false
+		}
+	}
+	return true
+}
 
 func (m *machine) getNodeName(machineIndex, offset int) string {
 	return "n" + strconv.Itoa(m.nodeNumbers[machineIndex*m.plan.NodesPerMachine+offset])

@@ -31,8 +31,12 @@ type step struct {
 	// UsesTurns and UsesIdempotencyKeys are the flags --turns and --idempotency-keys of `wqkv bench`.
 	UsesTurns           bool `toml:"turns"`
 	UsesIdempotencyKeys bool `toml:"idempotency_keys"`
-	// SendsTransfers makes every operation a transfer between two accounts.
+	// SendsTransfers makes every write a transfer between two accounts.
 	SendsTransfers bool `toml:"transfers"`
+	// WritePercent is by default 100 with SendsTransfers, and otherwise that of `wqkv bench`.
+	WritePercent int `toml:"write_percent"`
+	// ClientCount is the number of independent Go clients that share a generator's rate; 0: one.
+	ClientCount int `toml:"clients"`
 	// Steps with equal KeySet, KeyCount, TenantSize and CellCount use the same keys.
 	KeySet   string `toml:"key_set"`
 	KeyCount int    `toml:"keys"`
@@ -65,6 +69,10 @@ type phase struct {
 	Seconds int    `toml:"seconds"`
 	// Group, from 0 to 6, selects them. Use a new group for each fault: votes and leaders stay away from the last one for a while.
 	Group int `toml:"group"`
+	// HasSingleMachine confines the faults to the first machine of Group.
+	HasSingleMachine bool `toml:"single_machine"`
+	// RateFactor multiplies the step's rates; 0: 1.
+	RateFactor float64 `toml:"rate_factor"`
 	// Pauses of PauseMs begin at random intervals with the mean PauseIntervalMs.
 	PauseMs         int `toml:"pause_ms"`
 	PauseIntervalMs int `toml:"pause_interval_ms"`
@@ -109,6 +117,15 @@ func (s *step) listWindows() (windows []loadgen.Window) {
 		second += current.Seconds
 	}
 	return windows
+}
+
+func (s *step) listSurges() (surges []loadgen.Surge) {
+	for index, window := range s.listWindows() {
+		if factor := s.Phases[index].RateFactor; factor > 0 {
+			surges = append(surges, loadgen.Surge{From: time.Duration(window.FromSecond) * time.Second, To: time.Duration(window.ToSecond) * time.Second, Factor: factor})
+		}
+	}
+	return surges
 }
 
 // getTime returns the time of a second of the timeline, for a step whose warm-up begins at start.

@@ -60,7 +60,7 @@ func (m *machine) recordSamples(ctx context.Context, current *step, start time.T
 		previous, previousTime = counters, now
 		added := sample{Step: current.Name, Phase: window.Name, MachineIndex: m.index, CPUCount: runtime.NumCPU(), IsGenerator: nodes == nil, Rates: rates}
 		if !added.IsGenerator {
-			added.FaultGroup = m.getFaultGroup()
+			added.FaultGroup = m.getFaultGroup(m.index)
 		}
 		m.appendRecord(samplesFileName, added)
 	}

@@ -99,7 +99,7 @@ func (m *machine) injectFaults(ctx context.Context, current *step, start time.Ti
 		if !sleepUntil(ctx, current.getTime(start, window.FromSecond)) || time.Now().After(end) {
 			continue
 		}
-		if active.Group != m.getFaultGroup() {
+		if !m.isSelected(active) {
 			active = &phase{}
 		}
 		setDelay(active.NetworkDelayMs)

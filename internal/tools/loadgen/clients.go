@@ -32,7 +32,11 @@ type loopStoreOpener interface {
 
 // countLoopStores returns 0 if the caller's clients carry the load.
 func countLoopStores(config *Config) int {
-	peakRate := config.Rate * max(config.Surge.Factor, 1) / float64(config.GeneratorCount)
+	peakFactor := 1.0
+	for _, surge := range config.Surges {
+		peakFactor = max(peakFactor, surge.Factor)
+	}
+	peakRate := config.Rate * peakFactor / float64(config.GeneratorCount)
 	clientCount := int(math.Ceil(peakRate / ratePerClient))
 	if config.Rate == 0 {
 		clientCount = config.Concurrency / concurrencyPerClient

@@ -78,8 +78,8 @@ type Config struct {
 	Plan
 	// Rate and HotRate are operations per second summed over all generators; 0: closed loop.
 	Rate, HotRate float64
-	// Surge multiplies both rates for a part of the run.
-	Surge Surge
+	// Surges multiply both rates for parts of the run. They are in order, and do not overlap.
+	Surges []Surge
 	// MaxSendDelay, if set, makes an open loop skip the operations that it would start later than that. A generator
 	// at its own limit then offers a lower rate instead of measuring its backlog. The caller counts them with OnOutcome.
 	MaxSendDelay time.Duration
@@ -135,7 +135,7 @@ type Config struct {
 	ReportDelay time.Duration
 }
 
-// Surge is an interval, counted from the end of the warm-up, with a multiple of the rate. The zero value is none.
+// Surge is an interval, counted from the end of the warm-up, with a multiple of the rate.
 type Surge struct {
 	From, To time.Duration
 	Factor   float64

@@ -62,7 +62,7 @@ func (g *generator) startStream(group *errgroup.Group, totalRate float64, isHot 
 		}
 		from = to
 	}
-	if surge := g.config.Surge; surge.To > 0 {
+	for _, surge := range g.config.Surges {
 		startPacers(g.recorder.start+surge.From, totalRate)
 		startPacers(g.recorder.start+surge.To, totalRate*surge.Factor)
 	}

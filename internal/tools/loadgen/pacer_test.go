@@ -11,7 +11,7 @@ import (
 func TestSurgeMultipliesTheOperationsOfItsInterval(t *testing.T) {
 	config := newTestConfig()
 	config.Rate, config.WarmUp, config.Duration = 1000, 0, 300*time.Millisecond
-	config.Surge = Surge{From: 100 * time.Millisecond, To: 200 * time.Millisecond, Factor: 5}
+	config.Surges = []Surge{{From: 100 * time.Millisecond, To: 200 * time.Millisecond, Factor: 5}, {From: 200 * time.Millisecond, To: 250 * time.Millisecond, Factor: 3}}
 	var successCount atomic.Int64
 	config.OnOutcome = func(outcome Outcome) {
 		if outcome.Failure == "" {
@@ -19,8 +19,8 @@ func TestSurgeMultipliesTheOperationsOfItsInterval(t *testing.T) {
 		}
 	}
 	report, err := Run(t.Context(), config, newMemoryStore(t))
-	if err != nil || !report.Verified || successCount.Load() != 700 {
-		t.Errorf("%d operations succeeded, verified %t, error %v; expected 700, verified", successCount.Load(), report.Verified, err)
+	if err != nil || !report.Verified || successCount.Load() != 800 {
+		t.Errorf("%d operations succeeded, verified %t, error %v; expected 800, verified", successCount.Load(), report.Verified, err)
 	}
 }
 
