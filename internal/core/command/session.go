@@ -6,6 +6,7 @@ package command
 import (
 	"encoding/binary"
 	"math"
+	"time"
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -28,6 +29,8 @@ const (
 	SessionPing
 	// SessionOldForm is how a frontend of commit cc1d362a marks a gRPC or JSON request in a form from before api_version 5. A node refuses it.
 	SessionOldForm
+	// sessionHasTimeout, from version 6, announces SessionRequest.TimeoutMs. It exists only in the encoding.
+	sessionHasTimeout
 
 	// KnownSessionFlags is the set of flags of this protocol version.
 	KnownSessionFlags = SessionRelay | SessionPing | SessionOldForm
@@ -38,22 +41,45 @@ type SessionRequest struct {
 	ID    uint64
 	Shard quorum.ShardID
 	Flags SessionFlags
+	// TimeoutMs is the time that the caller has left when it sends the request, or 0 for no deadline.
+	// It requires a cluster at protocol version 6.
+	TimeoutMs uint32
 	// Body is an encoded Command.
 	Body []byte
+}
+
+// ToTimeoutMs returns the SessionRequest.TimeoutMs of a caller whose deadline is remaining from now. It is never 0.
+func ToTimeoutMs(remaining time.Duration) uint32 {
+	return uint32(min(max((remaining-1).Milliseconds()+1, 1), math.MaxInt32))
+}
+
+// GetTimeout returns TimeoutMs as a duration.
+func (r *SessionRequest) GetTimeout() time.Duration {
+	return time.Duration(r.TimeoutMs) * time.Millisecond
 }
 
 // AppendTo appends the request to a frame.
 func (r *SessionRequest) AppendTo(frame []byte) []byte {
 	frame = binary.AppendUvarint(frame, r.ID)
 	frame = binary.AppendUvarint(frame, uint64(r.Shard))
-	return codec.AppendBytes(append(frame, byte(r.Flags)), r.Body)
+	if r.TimeoutMs == 0 {
+		frame = append(frame, byte(r.Flags))
+	} else {
+		frame = binary.AppendUvarint(append(frame, byte(r.Flags|sessionHasTimeout)), uint64(r.TimeoutMs))
+	}
+	return codec.AppendBytes(frame, r.Body)
 }
 
 // Decode reads the next request of a frame; call it while reader.Len() > 0. Body aliases the frame.
 func (r *SessionRequest) Decode(reader *codec.Reader) error {
 	r.ID = reader.Uvarint()
 	r.Shard = quorum.ShardID(reader.Count(math.MaxInt32))
-	r.Flags = SessionFlags(reader.Byte())
+	flags := SessionFlags(reader.Byte())
+	r.Flags = flags &^ sessionHasTimeout
+	r.TimeoutMs = 0
+	if flags&sessionHasTimeout != 0 {
+		r.TimeoutMs = uint32(reader.Count(math.MaxInt32))
+	}
 	r.Body = reader.Bytes()
 	return reader.Err()
 }

@@ -28,6 +28,7 @@ func TestResponsesRoundTrip(t *testing.T) {
 
 // FuzzDecode checks that both decoders terminate and that a decoded request survives a round trip.
 func FuzzDecodeSessionFrame(f *testing.F) {
+	f.Add((&SessionRequest{ID: 7, Shard: 9, TimeoutMs: 150, Body: []byte("body")}).AppendTo(nil))
 	f.Add((&SessionRequest{ID: 1 << 40, Shard: 9, Flags: SessionRelay, Body: []byte("body")}).AppendTo(nil))
 	f.Add(AppendSessionResponse(nil, 5, &Result{Message: "text"}))
 	f.Fuzz(func(t *testing.T, frame []byte) {

@@ -14,9 +14,6 @@ const (
 	minQueuedIterations = 10
 	// maxQueueWeight bounds its memory.
 	maxQueueWeight = 64 << 10
-	// A request's weight is its event loop time in units of a single-key read.
-	writeWeight = 4
-	scanWeight  = 64
 	// bodyChunkBytes is the unit in which the bodies of queued requests are allocated.
 	bodyChunkBytes = 64 << 10
 	// congestedBit marks the ticket of a request that has waited, while its shard holds it.
@@ -35,26 +32,6 @@ type Request struct {
 	KeyHash uint64
 	// Body is the encoded command.
 	Body []byte
-}
-
-func (r *Request) getWeight() int {
-	switch kind := command.PeekKind(r.Body); {
-	case kind == command.Scan || kind == command.ListChanges || kind == command.ListHolds:
-		return scanWeight
-	case kind == command.ReadFeed || kind == command.ListAppliedIndexes:
-		return getFeedWeight(r.Body)
-	case kind.IsRead():
-		return 1
-	}
-	return writeWeight + len(r.Body)>>10
-}
-
-func getFeedWeight(body []byte) int {
-	var request command.Command
-	if request.Decode(body) == nil && request.GetReadFeed().ScansKeys() {
-		return scanWeight
-	}
-	return writeWeight
 }
 
 type requestQueue struct {

@@ -37,10 +37,14 @@ func (n *Node) dialSession(ctx context.Context, target *placement.Node) (*transp
 }
 
 // relayRequest passes a checked request to the embedded router, whose result covers all of its attempts.
-func (s *session) relayRequest(shard quorum.ShardID, request *command.Command, target replyTarget) {
+// timeout is the time that the caller has left, or 0.
+func (s *session) relayRequest(shard quorum.ShardID, request *command.Command, target replyTarget, timeout time.Duration) {
 	n := s.node
+	if timeout == 0 || timeout > relayTimeout {
+		timeout = relayTimeout
+	}
 	n.traffic.relayedRequests.Add(1)
-	n.router.SubmitRelayed(s.caller, shard, request, time.Now().Add(relayTimeout), func(result *command.Result) {
+	n.router.SubmitRelayed(s.caller, shard, request, time.Now().Add(timeout), func(result *command.Result) {
 		s.sendFrame(s.appendResponse(nil, target, result))
 	})
 }
