@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
@@ -100,19 +99,23 @@ func (w *workload) consumeStream(ctx context.Context, feed *Feed, request *api.W
 	ctx, cancel := context.WithTimeout(ctx, time.Second+rand.N(10*time.Second))
 	defer cancel()
 	var unstored []*api.Change
+	// moveChanges requires w.mutex.
 	moveChanges := func(destination map[string][]Change) {
-		w.updateRecord(func() {
-			for _, change := range unstored {
-				destination[change.Key] = append(destination[change.Key], convertChange(change))
-			}
-		})
+		for _, change := range unstored {
+			destination[change.Key] = append(destination[change.Key], convertChange(change))
+		}
+		w.unstoredCount -= len(unstored)
 		unstored = nil
 	}
-	defer moveChanges(feed.Discarded)
-	node := w.pickEndpoint()
-	watch := pickRandom(driver.GoClient{Client: w.store}.Watch, node.Connection.Watch, driver.NewJSONWatcher(node.Address, w.ID))
-	return watch(ctx, request, func(response *api.WatchResponse) bool {
+	defer w.updateRecord(func() { moveChanges(feed.Discarded) })
+	return w.pickWatcher()(ctx, request, func(response *api.WatchResponse) bool {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		if w.areFeedsStopped {
+			return false
+		}
 		unstored = append(unstored, response.Changes...)
+		w.unstoredCount += len(response.Changes)
 		if response.Cursor != "" {
 			moveChanges(feed.Stored)
 			request.Cursor = response.Cursor
@@ -123,7 +126,17 @@ func (w *workload) consumeStream(ctx context.Context, feed *Feed, request *api.W
 	})
 }
 
+func (w *workload) pickWatcher() driver.Watcher {
+	if w.scriptedWatcher != nil {
+		return w.scriptedWatcher
+	}
+	node := w.pickEndpoint()
+	return pickRandom(driver.GoClient{Client: w.store}.Watch, node.Connection.Watch, driver.NewJSONWatcher(node.Address, w.ID))
+}
+
 // stopFeeds requires the final statements. It first waits until the feeds have what they must, or leaves that violation to Check.
+// A feed may also deliver the changes of a payment that began before it, so a complete feed can become incomplete again.
+// The record therefore ends under the lock of its check, and only while no stream has a change that awaits its cursor.
 func (w *workload) stopFeeds() {
 	if w.cancelFeeds == nil {
 		return
@@ -131,8 +144,9 @@ func (w *workload) stopFeeds() {
 	_ = cluster.WaitUntil(w.t.Context(), recoveryTimeout, func() (err error) {
 		time.Sleep(400 * time.Millisecond) // A check of the whole record takes long.
 		w.updateRecord(func() {
-			if violations := Check(&w.record)[FeedsHaveNoGap]; len(violations) > 0 && !w.t.Failed() {
-				err = errors.New(strings.Join(violations, "\n"))
+			w.areFeedsStopped = w.t.Failed() || w.unstoredCount == 0 && len(Check(&w.record)[FeedsHaveNoGap]) == 0
+			if !w.areFeedsStopped {
+				err = errors.New("a feed is incomplete")
 			}
 		})
 		return err

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"bunting.example/independent/cluster"
+	"bunting.example/independent/driver"
 	"bunting.example/independent/record"
 	api "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/client"
@@ -37,6 +38,12 @@ type workload struct {
 	// consumers read the feeds until cancelFeeds.
 	consumers   sync.WaitGroup
 	cancelFeeds context.CancelFunc
+	// unstoredCount counts the changes that open streams have received since their last cursors. mutex guards it.
+	unstoredCount int
+	// areFeedsStopped makes the consumers ignore further responses. mutex guards it.
+	areFeedsStopped bool
+	// scriptedWatcher replaces the cluster's interfaces in the tests of the consumers, and is nil otherwise.
+	scriptedWatcher driver.Watcher
 }
 
 // startWorkload requires protocol version 6, history and the default asset.

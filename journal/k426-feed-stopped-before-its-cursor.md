@@ -1,0 +1,23 @@
+# K426: the independent check stops a feed between a change and its cursor
+
+**Found** when CI failed `TestKillsAndRestore` on a commit on which it had passed: after the restore, the feed "from now" had `delivered {...} once, and never again`. That is how a lost change would show, so the product was the first suspect.
+
+## The test was wrong
+
+A feed from now owes only the changes of payments that begin after its first cursor, and may deliver earlier ones too. In a restored cluster every payment has begun earlier, so a feed with no change at all is complete.
+`stopFeeds` waited until the record was complete, and then canceled the streams. A stream that had received a change, and not yet the cursor that follows within a second, moved that change to the discarded ones. The last check then required it to arrive again, from a consumer that no longer ran.
+
+| Suspect | Evidence |
+|---|---|
+| The feed loses a change | `stopFeeds` waits 2 minutes for a discarded change, and the test took 20 s. So the change was discarded only by the cancellation |
+| The consumer discards changes before its first cursor | A `Watch` without a cursor reads no change until every shard has a position, and its first response has the cursor |
+| The cancellation | On a real cluster: begin a payment, take a cursor, send the payment, and start the consumer just before `stopFeeds`. 3 of 3 runs failed with the same message, and none with the fix |
+
+## The fix
+
+The record ends under the lock of its last check, and only while no stream has a change that awaits its cursor. `Check` is unchanged, and each change that a stream has delivered by then must be stored.
+Skipping the changes of canceled streams would have been simpler, but would let an uncommitted last change pass.
+
+The first two tests of `stop_feeds_test.go` fail without the fix. The third shows that a change which never arrives again is still a violation.
+
+The consumers of `test/feed_test.go`, `resends/feed_test.go` and `examples/python/reconcile.py` apply a change when it arrives, and have no check after their cancellation.
