@@ -100,6 +100,9 @@ type Config struct {
 	BatchSize int
 	// Timeout, counted from the intended send time, is the latency at which an operation fails.
 	Timeout time.Duration
+	// DefersResends resolves the writes that are unknown at their Timeout only after the load.
+	// Their resends would otherwise be a load that is neither in the rate nor in the goodput.
+	DefersResends bool
 	// SkipLoad reads the initial balances but creates no key.
 	SkipLoad bool
 	// Overwrite permits replacing values that no run created.
@@ -146,7 +149,9 @@ type Outcome struct {
 	Started, Completed time.Duration
 	// Failure is a Failure constant or the name of an error status; empty for a success.
 	Failure string
-	IsWrite bool
+	// IsTimedOut marks a failure, whatever its status, that came in the last tenth of Config.Timeout or later.
+	IsTimedOut bool
+	IsWrite    bool
 	// HotClientIndex is the index in HotStores, or -1 for an operation on the accounts.
 	HotClientIndex int
 }

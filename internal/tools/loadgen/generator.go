@@ -32,7 +32,8 @@ type generator struct {
 	readRanks, writeRanks *zipfSampler
 	permutation           rankPermutation
 	// pools has one element for each of loopStores, or for store and each of Config.ExtraStores.
-	pools []operationPool
+	pools    []operationPool
+	deferred deferredResends
 
 	conflictCount, resentCount, unresolvedCount atomic.Int64
 	hotSuccessCounts                            []atomic.Int64
@@ -80,6 +81,9 @@ func (g *generator) generateLoad() error {
 	}
 	err := group.Wait()
 	for err == nil && g.countInFlight() > 0 {
+		for _, o := range g.deferred.takeOperations(int(g.countInFlight())) {
+			o.resend()
+		}
 		err = g.sleepUntil(g.ledger.getTime() + 5*time.Millisecond)
 	}
 	g.recorder.collect(countSeconds(g.config.Duration))

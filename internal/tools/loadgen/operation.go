@@ -208,11 +208,20 @@ func (o *operation) handleError(status command.Status) {
 	}
 	if now >= o.getDeadline() {
 		// What remains is only for the verification, and must not keep a slower interface overloaded.
+		isDeferred := g.config.DefersResends && !o.isRecorded
 		o.record(now, failureTimeout)
 		o.store = g.config.BulkStore
+		if isDeferred {
+			g.deferred.appendOperation(o)
+			return
+		}
 	}
 	g.hasErrors.Store(true)
-	time.AfterFunc(retryDelay+o.drawBackoff(), func() { o.store.Submit(&o.request, time.Now().Add(attemptTimeout), o.callback) })
+	time.AfterFunc(retryDelay+o.drawBackoff(), o.resend)
+}
+
+func (o *operation) resend() {
+	o.store.Submit(&o.request, time.Now().Add(attemptTimeout), o.callback)
 }
 
 func (o *operation) noteUnresolved() {

@@ -32,6 +32,7 @@ func (o *operation) record(now time.Duration, failure string) {
 	if failure == "" && latency > g.config.Timeout {
 		failure = failureTimeout
 	}
+	isTimedOut := failure != "" && latency >= g.config.Timeout-g.config.Timeout/10
 	if failure != "" {
 		if !g.hasErrors.Load() { // a store for each refusal would contend for the cache line
 			g.hasErrors.Store(true)
@@ -42,7 +43,7 @@ func (o *operation) record(now time.Duration, failure string) {
 		}
 	}
 	if g.config.OnOutcome != nil {
-		outcome := Outcome{o.started - g.recorder.start, now - g.recorder.start, failure, o.class != classRead, -1}
+		outcome := Outcome{o.started - g.recorder.start, now - g.recorder.start, failure, isTimedOut, o.class != classRead, -1}
 		if o.isHot {
 			outcome.HotClientIndex = o.sequence % len(g.config.HotStores)
 		}

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"time"
 
+	"bunting.example/wqkv/client"
 	"bunting.example/wqkv/internal/core/command"
 )
 
@@ -32,8 +33,10 @@ type BatchReader interface {
 // Updater is a Store that supports HotUpdate.
 type Updater interface {
 	// Update replaces the value of key with modify(value), atomically and once.
-	// isUnknown reports that a failed update may have been applied.
-	Update(ctx context.Context, key string, modify func(value []byte) ([]byte, error)) (isUnknown bool, err error)
+	// Its errors are those of client.Client.Update.
+	Update(ctx context.Context, key string, modify func(value []byte) ([]byte, error)) error
+	// Resolve settles the Request of an update that failed with client.ErrUnknown.
+	Resolve(ctx context.Context, write client.Write) (client.ResolveResult, error)
 }
 
 // versionedStore is a Store whose cluster may be too old for the first_sent_at of a write.

@@ -59,9 +59,13 @@ func (s *clientStore) Submit(request *command.Command, deadline time.Time, done 
 
 func (s *clientStore) acceptsFirstSend() bool { return s.GetMap().Supports(protocol.Version5) }
 
-func (s *clientStore) Update(ctx context.Context, key string, modify func([]byte) ([]byte, error)) (isUnknown bool, err error) {
-	_, err = s.updater.Update(ctx, key, func(value []byte, _ bool) ([]byte, error) { return modify(value) })
-	return errors.Is(err, client.ErrUnknown), err
+func (s *clientStore) Update(ctx context.Context, key string, modify func([]byte) ([]byte, error)) error {
+	_, err := s.updater.Update(ctx, key, func(value []byte, _ bool) ([]byte, error) { return modify(value) })
+	return err
+}
+
+func (s *clientStore) Resolve(ctx context.Context, write client.Write) (client.ResolveResult, error) {
+	return s.updater.Resolve(ctx, write)
 }
 
 func (s *clientStore) Close() error {
