@@ -24,6 +24,9 @@ type scenario struct {
 	pattern loadPattern
 	// losesVictim selects the saturation without the victim, and baseMultiple of it as the only load.
 	losesVictim bool
+	// measureCapacity, if set, replaces measurePatternSaturation. onlyMultiple, unless it is 0, replaces --multiples.
+	measureCapacity func(*run) error
+	onlyMultiple    float64
 }
 
 var scenarios = []scenario{

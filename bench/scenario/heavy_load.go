@@ -41,7 +41,10 @@ func buildTransferPattern(pattern loadgen.PaymentPattern) loadPattern {
 	}
 }
 
-// heavyLoad has a generator, a client and a log for each of --clients.
+// maxGeneratorCount bounds the ledgers, logs and pacers. Those of hundreds would cost more than the clients.
+const maxGeneratorCount = 4
+
+// heavyLoad has a log for each generator. The generators divide --clients among them.
 type heavyLoad struct {
 	load
 	logs []*outcomeLog
@@ -54,15 +57,48 @@ func (h *heavyLoad) sumOutcomes(fromSecond, toSecond int) *outcomeCounts {
 func (r *run) buildHeavyConfig(pattern loadPattern, rate float64, seconds int) loadgen.Config {
 	config := loadgen.DefaultConfig()
 	config.KeyCount, config.HotKey, config.Timeout, config.HistoryLimit = r.keyCount, hotKey, r.timeout, 200_000
-	config.WarmUp, config.Duration, config.MaxSendDelay = warmUp, time.Duration(seconds)*time.Second, 50*time.Millisecond
-	config.GeneratorCount = r.clientCount
+	config.WarmUp, config.Duration, config.MaxSendDelay = warmUp, time.Duration(seconds)*time.Second, min(50*time.Millisecond, r.timeout/5)
+	config.GeneratorCount = min(r.clientCount, maxGeneratorCount)
 	pattern(&config, rate)
 	return config
 }
 
+// heavyClient is one of --clients. Its bulkStore is a Go client, which is store itself with that interface.
+type heavyClient struct {
+	store, bulkStore loadgen.Store
+}
+
+// openHeavyClients returns the first clientCount clients, which stay open until the run ends.
+func (r *run) openHeavyClients(clientCount int) ([]heavyClient, error) {
+	storeName := r.selectedInterface.storeName
+	for len(r.heavyClients) < clientCount {
+		var opened heavyClient
+		if storeName == "go" || len(r.heavyClients) < maxGeneratorCount {
+			store, err := r.openStore()
+			if err != nil {
+				return nil, err
+			}
+			opened = heavyClient{store, store}
+			r.openStores = append(r.openStores, store)
+		}
+		if storeName != "go" {
+			opened.store = loadgen.HTTPStores[storeName](r.listHTTPEndpoints(), nil)
+			r.openStores = append(r.openStores, opened.store)
+		}
+		r.heavyClients = append(r.heavyClients, opened)
+	}
+	return r.heavyClients[:clientCount], nil
+}
+
 // startHeavyLoad returns once the keys are loaded, and has then chosen second 0. The warm-up begins after startDelay.
 func (r *run) startHeavyLoad(config loadgen.Config, startDelay time.Duration) *heavyLoad {
+	return r.startHeavyClients(r.ctx, config, r.clientCount, startDelay)
+}
+
+// startHeavyClients is startHeavyLoad with clientCount clients, which ends with ctx.
+func (r *run) startHeavyClients(ctx context.Context, config loadgen.Config, clientCount int, startDelay time.Duration) *heavyLoad {
 	heavy := &heavyLoad{load: load{results: make([]*loadgen.Result, config.GeneratorCount)}}
+	clients, openErr := r.openHeavyClients(clientCount)
 	var loading sync.WaitGroup
 	loading.Add(config.GeneratorCount)
 	chooseStart := sync.OnceValue(func() time.Time { loading.Wait(); return time.Now().Add(startDelay) })
@@ -75,16 +111,18 @@ func (r *run) startHeavyLoad(config loadgen.Config, startDelay time.Duration) *h
 		share.WaitForStart = func() (time.Time, error) { noteLoaded(); return chooseStart(), nil }
 		r.tasks.Go(func() (err error) {
 			defer noteLoaded()
-			if share.BulkStore, err = r.openStore(); err != nil {
-				return err
+			if openErr != nil {
+				return openErr
 			}
-			defer share.BulkStore.Close()
-			store := share.BulkStore
-			if name := r.selectedInterface.storeName; name != "go" {
-				store = loadgen.HTTPStores[name](r.listHTTPEndpoints(), nil)
-				defer store.Close()
+			var stores []loadgen.Store
+			for clientIndex := index; clientIndex < clientCount; clientIndex += config.GeneratorCount {
+				stores = append(stores, r.addRetries(clients[clientIndex].store))
 			}
-			heavy.results[index], err = loadgen.Generate(r.ctx, share, retryingStore{store, r.retryCount})
+			share.BulkStore, share.ExtraStores = clients[index].bulkStore, stores[1:]
+			if share.HotStores == nil {
+				share.HotStores = stores
+			}
+			heavy.results[index], err = loadgen.Generate(ctx, share, stores[0])
 			return err
 		})
 	}
@@ -104,11 +142,15 @@ func (r *run) startProxy() error {
 	if !r.selectedInterface.usesProxy {
 		return nil
 	}
-	port, reservation, err := devcluster.ReservePorts()
-	if err != nil {
-		return err
+	port := r.basePort + len(r.admins)
+	if r.basePort == 0 {
+		reservedPort, reservation, err := devcluster.ReservePorts()
+		if err != nil {
+			return err
+		}
+		context.AfterFunc(r.ctx, func() { reservation.Close() })
+		port = reservedPort
 	}
-	context.AfterFunc(r.ctx, func() { reservation.Close() })
 	r.proxyAddress = fmt.Sprint("127.0.0.1:", port)
 	proxy := exec.Command(r.binaryPath, "proxy", "--listen", r.proxyAddress, "--endpoints", r.cluster.ListEndpoints()[0])
 	if err := proxy.Start(); err != nil {
@@ -131,6 +173,18 @@ func (r *run) startProxy() error {
 type retryingStore struct {
 	loadgen.Store
 	retryCount int
+}
+
+// addRetries also hides the methods by which a generator would replace a busy Go client with several.
+func (r *run) addRetries(store loadgen.Store) loadgen.Store {
+	retrying := retryingStore{store, r.retryCount}
+	if updater, ok := store.(loadgen.Updater); ok {
+		return struct {
+			retryingStore
+			loadgen.Updater
+		}{retrying, updater}
+	}
+	return retrying
 }
 
 func (s retryingStore) Submit(request *command.Command, deadline time.Time, done func(*command.Result)) {

@@ -11,12 +11,14 @@ import (
 	"path"
 	"runtime/pprof"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/spf13/pflag"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/bench/internal/affinity"
 	"bunting.example/wqkv/internal/tools/devcluster"
 )
 
@@ -27,14 +29,15 @@ type options struct {
 	// rate is in operations per second; 0 selects the case's fraction of the measured saturation.
 	rate float64
 	// replicaCounts and rates are run in every combination, which sets settings.ReplicaCount and rate.
-	replicaCounts           []uint
-	rates                   []float64
-	nodeCount, repeatCount  int
-	isShort, hasEqualVotes  bool
-	keyCount                int
-	seconds, archiveSeconds int
-	flapPeriod              time.Duration
-	serverCPUs              string
+	replicaCounts                 []uint
+	rates                         []float64
+	nodeCount, repeatCount        int
+	isShort, hasEqualVotes        bool
+	keyCount                      int
+	seconds, archiveSeconds       int
+	flapPeriod                    time.Duration
+	serverCPUs                    string
+	serverCPUCount, suiteCPUCount int
 	overloadOptions
 
 	basePort                        int
@@ -70,6 +73,9 @@ func parseOptions() *options {
 	pflag.IntVar(&o.archiveSeconds, "archive-seconds", 0, "saturate the cluster with idempotency keys for this long before an onset, whose writes then have keys too")
 	pflag.DurationVar(&o.flapPeriod, "flap-period", 10*time.Second, "length of each slow and each healthy phase of the flapping case")
 	pflag.StringVar(&o.serverCPUs, "server-cpus", "", "CPU `list` for taskset, shared by all nodes; the clients get the other CPUs; empty: no pinning")
+	pflag.IntVar(&o.serverCPUCount, "server-cpu-count", 0, "select this many of the allowed CPUs as --server-cpus")
+	pflag.IntVar(&o.suiteCPUCount, "cpus-per-case", 8, "limits: CPUs of each of the cases that run side by side")
+	pflag.Uint32Var(&o.settings.ShardCount, "shards", 0, "number of data shards; 0: the default")
 	o.addOverloadFlags()
 	pflag.IntVar(&o.basePort, "base-port", 0, "first loopback port, one per node; 0: a free range")
 	pflag.StringVar(&o.directory, "data-dir", "", "parent of the data directories (default: the temporary directory)")
@@ -91,7 +97,9 @@ func parseOptions() *options {
 	return o
 }
 
-func listScenarios() []scenario { return slices.Concat(scenarios, listOnsetScenarios(), tailScenarios) }
+func listScenarios() []scenario {
+	return slices.Concat(scenarios, listLimitScenarios(), listOnsetScenarios(), tailScenarios)
+}
 
 // selectScenarios returns the cases that match a name or a pattern such as "stall-*". The name "tail" is a group.
 func selectScenarios(patterns []string) (selected []scenario, err error) {
@@ -114,6 +122,9 @@ func selectScenarios(patterns []string) (selected []scenario, err error) {
 
 func runCommand(ctx context.Context) (err error) {
 	o := parseOptions()
+	if pflag.Arg(0) == limitSuiteName {
+		return runLimitSuite(ctx, o, pflag.Args()[1:])
+	}
 	selected, err := selectScenarios(pflag.Args())
 	switch {
 	case err != nil:
@@ -128,14 +139,19 @@ func runCommand(ctx context.Context) (err error) {
 	if err := o.validateOverloadFlags(); err != nil {
 		return err
 	}
+	if o.serverCPUCount > 0 {
+		cpus, err := affinity.ListAllowedCPUs(os.Getpid())
+		if err != nil {
+			return err
+		}
+		o.serverCPUs = strings.Join(cpus[:min(o.serverCPUCount, len(cpus))], ",")
+	}
 	if o.directory, err = os.MkdirTemp(o.directory, "wqkv-scenario-"); err != nil {
 		return err
 	}
 	defer os.RemoveAll(o.directory)
-	if o.binaryPath == "" {
-		if o.binaryPath, err = devcluster.BuildBinary(ctx, "..", o.directory); err != nil {
-			return err
-		}
+	if err := o.buildDefaultBinary(ctx); err != nil {
+		return err
 	}
 	if o.profilePath != "" {
 		profile, err := os.Create(o.profilePath)
@@ -162,6 +178,14 @@ func runCommand(ctx context.Context) (err error) {
 				}
 			}
 		}
+	}
+	return err
+}
+
+// buildDefaultBinary builds wqkv into o.directory, unless --binary is set.
+func (o *options) buildDefaultBinary(ctx context.Context) (err error) {
+	if o.binaryPath == "" {
+		o.binaryPath, err = devcluster.BuildBinary(ctx, "..", o.directory)
 	}
 	return err
 }

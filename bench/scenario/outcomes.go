@@ -20,6 +20,8 @@ type outcomeCounts struct {
 	successMicros, refusalMicros    *hdrhistogram.Histogram
 	otherFailures                   map[string]int64
 	completedCount, completedWrites int64
+	// timeoutCount of the failures used up their timeout, and lateRefusalCount of those have the status of a refusal.
+	timeoutCount, lateRefusalCount int64
 }
 
 func newOutcomeCounts() *outcomeCounts {
@@ -71,6 +73,12 @@ func (l *outcomeLog) recordOutcome(outcome loadgen.Outcome) {
 		return
 	}
 	bucket, micros := l.findBucket(outcome.Started), min(outcome.Completed-outcome.Started, time.Minute).Microseconds()
+	if outcome.IsTimedOut {
+		bucket.timeoutCount++
+	}
+	if outcome.IsTimedOut && outcome.Failure == refusalName {
+		bucket.lateRefusalCount++
+	}
 	switch outcome.Failure {
 	case "":
 		_ = bucket.successMicros.RecordValue(micros)
@@ -92,6 +100,8 @@ func sumOutcomes(logs []*outcomeLog, fromSecond, toSecond float64) *outcomeCount
 			for cause, count := range bucket.otherFailures {
 				sum.otherFailures[cause] += count
 			}
+			sum.timeoutCount += bucket.timeoutCount
+			sum.lateRefusalCount += bucket.lateRefusalCount
 			sum.completedCount += bucket.completedCount
 			sum.completedWrites += bucket.completedWrites
 		}

@@ -19,6 +19,7 @@ import (
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/router"
 	"bunting.example/wqkv/internal/tools/devcluster"
+	"bunting.example/wqkv/internal/tools/loadgen"
 )
 
 // largeClusterBasePort is the default for more nodes than devcluster reserves ports for.
@@ -36,6 +37,9 @@ type run struct {
 	clusterMap   *placement.Map
 	admins       map[string]wqkvv1connect.AdminClient
 	observer     *observer
+	// openStores are those of heavyClients.
+	heavyClients []heavyClient
+	openStores   []loadgen.Store
 
 	// origin is second 0. tasks are the load generators and the scheduled faults.
 	origin time.Time
@@ -96,6 +100,9 @@ func runScenario(ctx context.Context, o *options, selected scenario) error {
 func (r *run) killCluster() {
 	for node := range r.admins {
 		_ = r.cluster.SignalNode(node, syscall.SIGKILL)
+	}
+	for _, store := range r.openStores {
+		_ = store.Close()
 	}
 	_ = r.cluster.Stop()
 	if r.proxy != nil {

@@ -29,6 +29,8 @@ type overloadOptions struct {
 // saturation is the highest goodput per second. Its other figures are 0 with --saturation.
 type saturation struct {
 	rate, writeRate, memoryMiB float64
+	// twoClientRate and ownRate are measured only by measureLimitCapacity, which derives rate from them.
+	twoClientRate, ownRate float64
 }
 
 func (o *overloadOptions) addOverloadFlags() {
@@ -59,6 +61,9 @@ func runSeries(ctx context.Context, o *options, selected scenario) (err error) {
 		step := selected
 		if o.saturation.rate == 0 {
 			step.name, step.measure = fmt.Sprintf("%s by %s, saturation", selected.name, interfaceName), measurePatternSaturation
+			if selected.measureCapacity != nil {
+				step.measure = selected.measureCapacity
+			}
 			if err := runScenario(ctx, o, step); err != nil {
 				return fmt.Errorf("%s: %w", step.name, err)
 			}
@@ -66,6 +71,9 @@ func runSeries(ctx context.Context, o *options, selected scenario) (err error) {
 		multiples := o.multiples
 		if selected.losesVictim {
 			multiples = []float64{baseMultiple}
+		}
+		if selected.onlyMultiple != 0 {
+			multiples = []float64{selected.onlyMultiple}
 		}
 		for _, o.multiple = range multiples {
 			step.name, step.measure = fmt.Sprintf("%s by %s at %vx", selected.name, interfaceName, o.multiple), selected.measure

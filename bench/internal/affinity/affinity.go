@@ -12,26 +12,33 @@ import (
 	"github.com/prometheus/procfs"
 )
 
+// ListAllowedCPUs returns the numbers of the CPUs on which a process may run.
+func ListAllowedCPUs(processID int) (cpus []string, err error) {
+	process, err := procfs.NewProc(processID)
+	if err != nil {
+		return nil, err
+	}
+	status, err := process.NewStatus()
+	if err != nil {
+		return nil, err
+	}
+	for _, cpu := range status.CpusAllowedList {
+		cpus = append(cpus, strconv.FormatUint(cpu, 10))
+	}
+	return cpus, nil
+}
+
 // AvoidProcess removes the CPUs of another process from those of this one and its later children, unless none would remain.
 func AvoidProcess(processID int) error {
-	var cpuLists [2][]uint64
-	for index, id := range []int{os.Getpid(), processID} {
-		process, err := procfs.NewProc(id)
-		if err != nil {
-			return err
-		}
-		status, err := process.NewStatus()
-		if err != nil {
-			return err
-		}
-		cpuLists[index] = status.CpusAllowedList
+	own, err := ListAllowedCPUs(os.Getpid())
+	if err != nil {
+		return err
 	}
-	var remaining []string
-	for _, cpu := range cpuLists[0] {
-		if !slices.Contains(cpuLists[1], cpu) {
-			remaining = append(remaining, strconv.FormatUint(cpu, 10))
-		}
+	avoided, err := ListAllowedCPUs(processID)
+	if err != nil {
+		return err
 	}
+	remaining := slices.DeleteFunc(own, func(cpu string) bool { return slices.Contains(avoided, cpu) })
 	return PinProcess(os.Getpid(), strings.Join(remaining, ","))
 }
 
