@@ -3,21 +3,11 @@ package sim
 import "testing"
 
 func TestExtendedSeeds(t *testing.T) {
-	summary := Summary{Totals: map[string]Total{}}
-	for index := range uint64(150) {
-		if summary.addRun(Run(firstExtendedSeed+index*extendedSeedInterval, nil)); len(summary.Failures) > 0 {
-			t.Fatal(summary.Failures[0])
-		}
-	}
 	expected := []string{"replaced process resumes", "disks that ran elsewhere"}
 	for _, added := range extendedFaults {
 		expected = append(expected, "fault: "+added.name)
 	}
-	for _, name := range expected {
-		if summary.Totals[name].SeedCount == 0 {
-			t.Errorf("no seed reached %q", name)
-		}
-	}
+	requireReachedStates(t, Run, firstExtendedSeed, extendedSeedInterval, 150, expected...)
 }
 
 func TestOnlyCrashBeforeInitHasFlushedCountsAsDamage(t *testing.T) {

@@ -48,16 +48,7 @@ func TestOnsetOfNearlyAllNodesFailsNoCall(t *testing.T) {
 }
 
 func TestOnsetSeeds(t *testing.T) {
-	summary := Summary{Totals: map[string]Total{}}
-	for index := range uint64(60) {
-		summary.addRun(Run(firstExtendedSeed+onsetSeedOffset+index*onsetSeedInterval, nil))
-	}
-	if len(summary.Failures) > 0 {
-		t.Fatal(summary.Failures[0])
-	}
-	if summary.Totals[requestedChangeCountName].SeedCount == 0 {
-		t.Errorf("no seed reached %q", requestedChangeCountName)
-	}
+	requireReachedStates(t, Run, firstExtendedSeed+onsetSeedOffset, onsetSeedInterval, 60, requestedChangeCountName)
 }
 
 // A fourth node has lost its votes to an earlier pause, or is slow by 25 ms.

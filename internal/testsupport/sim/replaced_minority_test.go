@@ -5,25 +5,17 @@ import (
 	"time"
 )
 
-// runSeedFamily runs the first seedCount seeds for which isMember is true, and requires that some reach each expected state.
-func runSeedFamily(t *testing.T, isMember func(uint64) bool, seedCount int, expected ...string) {
-	summary := Summary{Totals: map[string]Total{}}
-	for seed := uint64(firstExtendedSeed); seedCount > 0; seed++ {
-		if !isMember(seed) {
-			continue
-		}
-		seedCount--
-		summary.addRun(Run(seed, nil))
-		if len(summary.Failures) > 0 {
-			t.Fatal(summary.Failures[0])
+// runSeedFamily runs at least the first seedCount seeds for which isMember is true, and requires that one reaches each expected state.
+func runSeedFamily(t *testing.T, isMember func(uint64) bool, seedCount uint64, expected ...string) {
+	t.Helper()
+	var seeds []uint64
+	for seed := uint64(firstExtendedSeed); uint64(len(seeds)) < maxBatchCount*seedCount; seed++ {
+		if isMember(seed) {
+			seeds = append(seeds, seed)
 		}
 	}
-	for _, name := range expected {
-		t.Logf("%d seeds reached %q", summary.Totals[name].SeedCount, name)
-		if summary.Totals[name].SeedCount == 0 {
-			t.Errorf("no seed reached %q", name)
-		}
-	}
+	runSeed := func(index uint64) (Result, error) { return Run(seeds[index], nil) }
+	coverage{runSeed: runSeed, batchSize: seedCount, minReachedCount: 1, expected: expected}.require(t)
 }
 
 func TestReplacedMinoritySeeds(t *testing.T) {

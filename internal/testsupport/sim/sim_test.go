@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"runtime"
 	"runtime/debug"
 	"slices"
 	"testing"
@@ -17,10 +16,6 @@ func TestMain(m *testing.M) {
 
 // TestFixedSeeds stops at the first failure, and otherwise proves that the seeds reached the rare states.
 func TestFixedSeeds(t *testing.T) {
-	summary := RunSeeds(1, fixedSeedCount, min(runtime.GOMAXPROCS(0), 4), 1)
-	if len(summary.Failures) > 0 {
-		t.Fatal(summary.Failures[0])
-	}
 	expected := []string{
 		"answer: unknown", "answer: unavailable", "answer: expired", "answer: resource_exhausted",
 		"router: write reported as never applied", "router: unknown write resent", "router: write relayed", "update from an unapplied value",
@@ -48,11 +43,7 @@ func TestFixedSeeds(t *testing.T) {
 	for _, candidate := range slices.Concat(faults, archiveFaults) {
 		expected = append(expected, "fault: "+candidate.name)
 	}
-	for _, name := range expected {
-		if summary.Totals[name].SeedCount == 0 {
-			t.Errorf("no seed reached %q", name)
-		}
-	}
+	requireReachedStates(t, Run, 1, 1, fixedSeedCount, expected...)
 }
 
 func TestSeedDeterminesTrace(t *testing.T) {

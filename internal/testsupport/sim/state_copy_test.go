@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"maps"
 	"testing"
 	"time"
 )
@@ -38,21 +37,9 @@ func TestJoinIsCanceledOnlyWithoutProgress(t *testing.T) {
 }
 
 func TestHealthyQuorumServesDuringExtendedOutages(t *testing.T) {
-	counts := map[string]int{}
-	for index := range 10 * len(extendedOutages) {
-		result, err := RunOutage(firstExtendedSeed+uint64(index)*extendedSeedInterval, nil)
-		if err != nil {
-			t.Fatal(err)
-		}
-		maps.Copy(counts, result.Counts)
-	}
 	expected := []string{"progress: during a state copy", "backlog read from disk", "state copy loaded after its installation"}
 	for _, injected := range extendedOutages {
 		expected = append(expected, "progress: "+injected.name)
 	}
-	for _, name := range expected {
-		if counts[name] == 0 {
-			t.Errorf("no seed reached %q", name)
-		}
-	}
+	requireReachedStates(t, RunOutage, firstExtendedSeed, extendedSeedInterval, uint64(10*len(extendedOutages)), expected...)
 }
