@@ -14,7 +14,7 @@ Whether that allowance or the admission is wrong has not been traced. The oracle
 - No million simulator seeds have run on one core.
 - The independent checker covers no power loss, wrong clocks, TLS, `trust-disks` or salvage, and its long tests skip without `-replicas`.
 - The simulator's overload test has no margin on its pinned seed.
-- Since a payment waits 3 s for its votes, few seeds reach a timeout with a `Prepare` in flight. `TestLedgerSeeds` needs one `Inquire` that succeeds among its 40 seeds, and one commit had none.
+- Since a payment waits 3 s for its votes, few seeds reach a timeout with a `Prepare` in flight. `TestLedgerSeeds` therefore runs further seeds until one `Inquire` has succeeded.
 - The simulator checks no rows of a `Scan`, runs no AIO read, and its model of outcomes shares the product's code of apply.
 - `TestMain` of `./test` sets a tail size of 4 KiB by a variable that a local cluster does not pass to its nodes. So only the tests that pass the flag, or start their own processes, reach archive files.
 

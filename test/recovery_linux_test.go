@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -168,11 +169,26 @@ func TestDeletedDataDirectoriesAcknowledgeNoWrite(t *testing.T) {
 	restored.verifyData(data)
 }
 
+// waitUntilFlushesStop waits for a second without a flush, which exceeds the delay of an idle shard's commit index.
+func (c *testCluster) waitUntilFlushesStop(node devcluster.Node) {
+	c.t.Helper()
+	pattern := regexp.MustCompile(`\nwqkv_flushed_bytes_total .*`)
+	c.waitUntil(func(context.Context) error {
+		_, before := c.fetchPage(node, "/metrics")
+		time.Sleep(time.Second)
+		_, after := c.fetchPage(node, "/metrics")
+		if line := pattern.FindString(after); line == "" || line != pattern.FindString(before) {
+			return fmt.Errorf("%s went from %q to %q, expected no flush", node.ID, pattern.FindString(before), line)
+		}
+		return nil
+	})
+}
+
 func TestIdleNodeNoticesDeletedDataDirectory(t *testing.T) {
 	c := startCluster(t, 5, 5)
 	data, victim := dataSet{"key", 20, 20}, c.Nodes[0]
 	c.writeData(data)
-	time.Sleep(time.Second) // the commit indexes reach the disks
+	c.waitUntilFlushesStop(victim)
 	requireNoError(t, os.RemoveAll(victim.DataDirectory))
 	c.waitForMetric(victim, "wqkv_disk_failed 1")
 	c.writeData(data)

@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
@@ -56,15 +56,39 @@ func sendToSlowDisk(t *testing.T, progressTimeout time.Duration, beforeWrite fun
 }
 
 func TestSlowSaveOfStateCopyOutlastsProgressTimeout(t *testing.T) {
-	const progressTimeout = 2 * time.Second
-	var writeCount atomic.Int32
+	// The save must be slow and never stall, and the machine's load decides which timeout separates the two.
+	for progressTimeout := 2 * time.Second; progressTimeout <= 32*time.Second; progressTimeout *= 4 {
+		if checkSlowSaveOutlastsTimeout(t, progressTimeout) {
+			return
+		}
+	}
+	t.Fatal("the save stalled for half of every timeout")
+}
+
+// checkSlowSaveOutlastsTimeout returns false if the state copy has failed after a real stall of half of progressTimeout.
+func checkSlowSaveOutlastsTimeout(t *testing.T, progressTimeout time.Duration) (isChecked bool) {
+	var mutex sync.Mutex
+	eventTimes := []time.Time{time.Now()}
 	err := sendToSlowDisk(t, progressTimeout, func() {
-		writeCount.Add(1)
+		mutex.Lock()
+		eventTimes = append(eventTimes, time.Now())
+		mutex.Unlock()
 		time.Sleep(progressTimeout / 20)
 	})
-	if err == nil || !strings.Contains(err.Error(), "names no shard") || writeCount.Load() < 30 {
-		t.Fatalf("sendStateCopy returned %v after %d writes, expected the engine's refusal of the header after at least 30", err, writeCount.Load())
+	mutex.Lock()
+	defer mutex.Unlock()
+	writeCount := len(eventTimes) - 1
+	if err != nil && strings.Contains(err.Error(), "names no shard") && writeCount >= 30 {
+		return true
 	}
+	eventTimes = append(eventTimes, time.Now())
+	for index, eventTime := range eventTimes[1:] {
+		if eventTime.Sub(eventTimes[index]) > progressTimeout/2 {
+			return false
+		}
+	}
+	t.Errorf("sendStateCopy returned %v after %d writes, expected the engine's refusal of the header after at least 30", err, writeCount)
+	return true
 }
 
 func TestStalledSaveOfStateCopyTimesOut(t *testing.T) {

@@ -83,7 +83,7 @@ func TestCallersWithoutCertificateKeepBoundedMemory(t *testing.T) {
 				}
 				_, _ = io.WriteString(tls.Client(socket, config), testCase.input) // It fails if the node has refused the input.
 			}
-			time.Sleep(500 * time.Millisecond) // The node reads what the kernel has buffered.
+			waitUntilInputIsRead(t, node)
 			if grownBytes := measureLiveHeap() - initialBytes; grownBytes > limitBytes {
 				t.Errorf("%d connections keep %d MiB, expected at most %d", connectionCount, grownBytes>>20, limitBytes>>20)
 			}

@@ -111,11 +111,18 @@ func TestDataAPI(t *testing.T) {
 		for _, node := range nodes[2:] {
 			node.stop()
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-		defer cancel()
-		if _, err := first.Get(ctx, connect.NewRequest(&wqkvv1.GetRequest{Key: "k"})); connect.CodeOf(err) != connect.CodeUnavailable {
-			t.Errorf("Get returned %v, expected unavailable", err)
-		}
+		// The node's margin is 400 ms, which a starved machine can use up. Without a margin, no answer is ever in time.
+		waitUntil(t, "an answer precedes the caller's deadline", func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			defer cancel()
+			_, err := first.Get(ctx, connect.NewRequest(&wqkvv1.GetRequest{Key: "k"}))
+			deadline, _ := ctx.Deadline()
+			isInTime := time.Now().Before(deadline)
+			if err == nil || isInTime && connect.CodeOf(err) != connect.CodeUnavailable {
+				t.Fatalf("Get returned %v, expected unavailable", err)
+			}
+			return isInTime
+		})
 	})
 }
 

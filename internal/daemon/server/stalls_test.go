@@ -51,7 +51,7 @@ func TestStalledUploadsStayWithinTheBudget(t *testing.T) {
 			// The write fails if the node has refused the upload.
 			_, _ = io.WriteString(dialRaw(t, node), formatRequestHead("/wqkv.v1.KV/Put", sentBytes+1)+fragment)
 		}
-		time.Sleep(time.Second) // The node reads what the kernel has buffered.
+		waitUntilInputIsRead(t, node)
 		if grownBytes := measureLiveHeap() - initialBytes; grownBytes > 2*minBufferBytes {
 			t.Errorf("500 uploads of %d KiB keep %d MiB, expected at most %d", sentBytes>>10, grownBytes>>20, 2*minBufferBytes>>20)
 		}

@@ -96,7 +96,12 @@ func TestLightConnectionIsNotRefusedBesideAHeavyOne(t *testing.T) {
 		Condition: command.Condition{Overwrite: true},
 	})
 	// The marks shrink the shard's window to a few requests, so the others wait in the router.
+	marks := make(chan struct{})
 	f.setScripts(func(call *routertest.Call) {
+		select {
+		case marks <- struct{}{}:
+		default:
+		}
 		result := call.Execute()
 		result.IsCongested = true
 		time.AfterFunc(time.Millisecond, func() { call.Reply(result) })
@@ -120,7 +125,9 @@ func TestLightConnectionIsNotRefusedBesideAHeavyOne(t *testing.T) {
 		})
 	}
 	<-refusals
-	time.Sleep(500 * time.Millisecond)
+	for range 2 * maxInFlight { // Every call that was admitted before the window shrank has ended by then.
+		<-marks
+	}
 
 	light := *f
 	transport := &http.Transport{Protocols: f.httpClient.Transport.(*http.Transport).Protocols}
