@@ -24,6 +24,8 @@ type FlowID uint64
 
 // Queue is a fair queue. The zero Queue is empty.
 type Queue[Item any] struct {
+	// Quantum is the weight that a flow is served per turn. If it is 0, a turn is one item of any weight.
+	Quantum int
 	// flows and rotation have the flows that are not empty.
 	flows    map[FlowID]*flow[Item]
 	rotation deque.Deque[*flow[Item]]
@@ -34,6 +36,8 @@ type flow[Item any] struct {
 	id      FlowID
 	entries deque.Deque[entry[Item]]
 	weight  int
+	// servedWeight has not been paid for with turns. The flow is passed over while that is a Quantum or more.
+	servedWeight int
 }
 
 type entry[Item any] struct {
@@ -78,13 +82,28 @@ func (q *Queue[Item]) Push(id FlowID, item Item, weight int, now time.Duration) 
 
 // Pop removes the oldest item of the next flow. The queue must not be empty.
 func (q *Queue[Item]) Pop(now time.Duration) (item Item, isCongested bool) {
-	f := q.rotation.PopFront()
+	f := q.rotation.Front()
+	for q.Quantum > 0 && f.servedWeight >= q.Quantum {
+		q.endTurn()
+		f = q.rotation.Front()
+	}
 	first := f.entries.PopFront()
 	q.weight -= first.weight
-	if f.weight -= first.weight; f.weight > 0 {
-		q.rotation.PushBack(f)
-	} else {
+	f.weight -= first.weight
+	f.servedWeight += first.weight
+	switch {
+	case f.weight == 0:
+		q.rotation.PopFront()
 		delete(q.flows, f.id)
+	case f.servedWeight >= q.Quantum:
+		q.endTurn()
 	}
 	return first.item, now-first.queuedAt > TargetDelay
+}
+
+// endTurn moves the first flow to the end of the rotation.
+func (q *Queue[Item]) endTurn() {
+	f := q.rotation.PopFront()
+	f.servedWeight -= q.Quantum
+	q.rotation.PushBack(f)
 }

@@ -327,6 +327,9 @@ func (k Kind) IsClosing() bool { return k.hasAny(isClosing) }
 // IsPaymentStep reports whether k passes between the shards of a payment with Votes.
 func (k Kind) IsPaymentStep() bool { return k == Prepare || k == Finish || k == Inquire }
 
+// IsBegunWork reports whether k is a request that a node sends to finish a write that it has admitted.
+func (k Kind) IsBegunWork() bool { return k == Credit || k.IsPaymentStep() }
+
 // IsSettling reports whether k finishes earlier work, so that refusing it under overload would save nothing.
 func (k Kind) IsSettling() bool { return k.hasAny(isSettling) }
 

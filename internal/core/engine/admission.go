@@ -17,6 +17,11 @@ func (e *Engine) startRequest(request *Request) {
 		e.redirectToMembers(ticket, id, target)
 		return
 	}
+	if request.Deadline != 0 && e.now.Monotonic >= request.Deadline {
+		e.scratch.result = buildExhausted(command.RefusalQueueFull, command.DeadlineMessage)
+		e.respond(ticket, &e.scratch.result)
+		return
+	}
 	if !e.checkAdmission(target, kind, body, &e.scratch.result) {
 		e.env.Refusals++
 		e.respond(ticket, &e.scratch.result)
@@ -35,7 +40,7 @@ func (e *Engine) startRequest(request *Request) {
 		command.SetEncodedFlags(body, flags|command.FlagSmallOutcome)
 		defer command.SetEncodedFlags(body, flags)
 	}
-	target.Submit(ticket, request.KeyHash, body)
+	target.Submit(ticket, request.KeyHash, request.Deadline, body)
 	if kind.IsRead() && kind != command.Turn {
 		e.noteRead(target)
 	} else {
@@ -71,7 +76,7 @@ func (e *Engine) checkAdmission(target *hostedShard, kind command.Kind, body []b
 	case target.IsDiskBehind() && target.IsLeader():
 		*refusal = buildExhausted(command.RefusalDiskBehind, "the node is overloaded: its disk is behind")
 	default:
-		return kind == command.Credit || kind.IsPaymentStep() || e.checkIdentityTime(kind, body, refusal)
+		return kind.IsBegunWork() || e.checkIdentityTime(kind, body, refusal)
 	}
 	return false
 }

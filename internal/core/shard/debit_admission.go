@@ -29,11 +29,12 @@ const (
 
 // destinationState is what a node knows of a shard that it sends credits to.
 type destinationState struct {
-	// congestedAt is the time of the latest credit that was answered with a mark.
+	// congestedAt is the time of the latest credit that was answered with a mark, or refused for overload.
 	answeredAt, congestedAt time.Duration
 	// awaitedSince is the time of the first credit since answeredAt, and probedSince that of the first of consecutive probes, or zero.
 	awaitedSince, probedSince time.Duration
 	probeEndsAt               time.Duration
+	credits                   admission.InFlight
 }
 
 func (e *Env) getDestination(id quorum.ShardID) *destinationState {
@@ -51,10 +52,7 @@ func (d *destinationState) noteCredit(now time.Duration) {
 
 func (d *destinationState) noteResult(result *CreditResult, now time.Duration) {
 	if result.status != command.StatusUnavailable && result.status != command.StatusUnknown {
-		*d = destinationState{answeredAt: now, congestedAt: d.congestedAt}
-		if result.isCongested && result.status.IsDefinite() && result.Delivery.Sequence != probeSequence {
-			d.congestedAt = now
-		}
+		*d = destinationState{answeredAt: now, congestedAt: d.congestedAt, credits: d.credits}
 	} else if result.Delivery.Sequence == probeSequence {
 		d.probeEndsAt = now + admission.Interval
 	}
@@ -72,7 +70,7 @@ func (s *Shard) proposeChange(admitted request, write *command.Command, body []b
 	}
 	var refusal command.Result
 	if len(to) > 0 && write.Kind != command.Void && write.ShardCount != 0 && int(write.ShardCount) == s.env.DataShardCount {
-		refusal = s.checkDestination(to)
+		refusal = s.checkDestination(to, admitted.deadline)
 	}
 	switch {
 	case refusal.Status == command.StatusOK || write.Kind == command.Transfer && s.machine.getOutcomes().HasRecord(write, command.PeekCheck(body)):
@@ -86,8 +84,8 @@ func (s *Shard) proposeChange(admitted request, write *command.Command, body []b
 	return true
 }
 
-// checkDestination returns the refusal of a debit for the key to, or the zero Result.
-func (s *Shard) checkDestination(to []byte) command.Result {
+// checkDestination returns the refusal of a debit for the key to, or the zero Result. deadline is the caller's, or 0.
+func (s *Shard) checkDestination(to []byte, deadline time.Duration) command.Result {
 	toHash := command.HashKey(to)
 	id := command.FindDataShard(toHash, s.env.DataShardCount)
 	switch {
@@ -95,7 +93,7 @@ func (s *Shard) checkDestination(to []byte) command.Result {
 		var refusal command.Result
 		ledger.RefuseReserved(&refusal)
 		return refusal
-	case s.isLinkOverloaded(id):
+	case s.isLinkOverloaded(id) || s.env.isTransitFull(id, deadline):
 		return command.Result{Status: command.StatusExhausted, Refusal: command.RefusalQueueFull, Message: "the shard of `to` is overloaded: too many credits wait for it"}
 	case id == s.GetShard() || s.deliveries.hasOpenDelivery(id) || !s.isDestinationSuspect(id):
 		return command.Result{}
@@ -107,11 +105,9 @@ func (s *Shard) checkDestination(to []byte) command.Result {
 	return refusal
 }
 
-// isLinkOverloaded is also true for a link that would be stalled, but whose credits wait behind those of other shards.
+// isLinkOverloaded is true for a link that would be stalled, but whose credits wait behind those of other shards.
 func (s *Shard) isLinkOverloaded(id quorum.ShardID) bool {
-	link := s.deliveries.links.FindEnd(id)
-	return s.deliveries.hasOpenDelivery(id) && !s.isLinkStalled(id) &&
-		(link.isCongested && int(link.openCount) >= link.throughput.GetWeight(admission.BurstDelay) || s.isSilentSince(link.progressAt))
+	return s.deliveries.hasOpenDelivery(id) && !s.isLinkStalled(id) && s.isSilentSince(s.deliveries.links.FindEnd(id).progressAt)
 }
 
 func (s *Shard) isDestinationSuspect(id quorum.ShardID) bool {
@@ -132,7 +128,7 @@ func (s *Shard) probeDestination(id quorum.ShardID, key []byte) time.Duration {
 	}
 	if now >= state.probeEndsAt {
 		state.probeEndsAt = now + probeLifetime
-		s.env.CreditsInFlight++
+		s.env.noteCreditSend(id)
 		s.env.credit = command.Command{Kind: command.Get, Key: key}
 		s.env.credit.Credit.Delivery = command.Delivery{Peer: s.GetShard(), Sequence: probeSequence}
 		s.env.Host.SendCredit(id, &s.env.credit)

@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/base/hashindex"
-	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/linktable"
@@ -92,9 +91,6 @@ type outboundLink struct {
 	progressAt time.Duration
 	// stallIndex is that of the last entry that stalls the link.
 	stallIndex uint64
-	// isCongested is the mark of the latest answer.
-	isCongested bool
-	throughput  admission.Throughput
 }
 
 type deliveries struct {
@@ -165,7 +161,7 @@ func (s *Shard) isSilentSince(since time.Duration) bool {
 
 // isLinkThrottled reports whether the link to destination may have only one credit in flight.
 func (s *Shard) isLinkThrottled(store *kv.Store, destination quorum.ShardID) bool {
-	return s.env.Now-s.deliveries.links.FindEnd(destination).progressAt > linkStallTimeout || store.GetPayments().IsLinkStalled(destination)
+	return s.isLinkStalled(destination) || store.GetPayments().IsLinkStalled(destination)
 }
 
 // sendCredit sends a queued delivery, unless a limit defers it to a later tick.
@@ -181,7 +177,7 @@ func (s *Shard) sendCredit(queued *delivery) {
 	}
 	queued.state = deliveryInFlight
 	link.inFlightCount++
-	s.env.CreditsInFlight++
+	s.env.noteCreditSend(queued.Destination)
 	s.env.getDestination(queued.Destination).noteCredit(s.env.Now)
 	s.env.credit = queued.BuildCredit(s.GetShard(), floor)
 	s.env.credit.Credit.Delivery.SnapshotNumber = store.GetSnapshotNumber()
@@ -195,13 +191,14 @@ type CreditResult struct {
 	destination    quorum.ShardID
 	status         command.Status
 	reason         command.Reason
+	refusal        command.Refusal
 	snapshotNumber uint64
 	isCongested    bool
 }
 
 // BuildCreditResult returns the end of the credit with delivery. It keeps no reference to result.
 func BuildCreditResult(destination quorum.ShardID, delivery command.Delivery, result *command.Result) CreditResult {
-	return CreditResult{delivery, destination, result.Status, result.Reason, result.SnapshotNumber, result.IsCongested}
+	return CreditResult{delivery, destination, result.Status, result.Reason, result.Refusal, result.SnapshotNumber, result.IsCongested}
 }
 
 // CompleteCredit takes the result of a credit. One from an earlier term is as good as any, since the destination's answer never changes.
@@ -223,8 +220,6 @@ func (s *Shard) CompleteCredit(result CreditResult) {
 	}
 	s.deliveries.snapshotNumber = max(s.deliveries.snapshotNumber, result.snapshotNumber)
 	link.openCount, link.progressAt = link.openCount-1, s.env.Now
-	link.isCongested = result.isCongested
-	link.throughput.AddCompletion(1, s.env.Now)
 	switch {
 	case sent.state == deliveryDisputed:
 	case sent.refusal == command.ReasonNone:

@@ -23,11 +23,13 @@ type request struct {
 	weight int32
 	// receivedAt starts the timeouts. For a write that needed a search, it is the end of that.
 	receivedAt time.Duration
+	// deadline is the time at which the caller stops waiting, or 0.
+	deadline time.Duration
 }
 
-// Submit starts a validated, encoded command. Host.Respond is called exactly once for ticket.
-func (s *Shard) Submit(ticket Ticket, keyHash uint64, body []byte) {
-	admitted := request{ticket: ticket, keyHash: keyHash, sizeBytes: int32(len(body)), weight: RequestWeight, receivedAt: s.env.Now}
+// Submit starts a validated, encoded command. Host.Respond is called exactly once for ticket. deadline is the caller's, or 0.
+func (s *Shard) Submit(ticket Ticket, keyHash uint64, deadline time.Duration, body []byte) {
+	admitted := request{ticket: ticket, keyHash: keyHash, sizeBytes: int32(len(body)), weight: RequestWeight, receivedAt: s.env.Now, deadline: deadline}
 	if command.PeekKind(body) == command.Get {
 		admitted.weight = 1
 	}

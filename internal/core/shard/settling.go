@@ -17,6 +17,9 @@ const maxCancellationsAtLimit = 1024
 // It runs at each attempt to route the command.
 func (s *Shard) refuseNewWrite(admitted request, body []byte) bool {
 	switch {
+	// A write with votes has reserved its keys, so it finishes.
+	case admitted.deadline != 0 && s.env.Now >= admitted.deadline && len(s.decodeWrite(body).Votes) == 0:
+		s.env.result = command.Result{Status: command.StatusExhausted, Refusal: command.RefusalQueueFull, Message: command.DeadlineMessage}
 	case s.isRefusedBySettings(body):
 	case !s.hasRoom() && s.needsRoom(body):
 		s.env.result = s.buildLimitRefusal()

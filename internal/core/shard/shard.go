@@ -11,6 +11,7 @@ package shard
 import (
 	"time"
 
+	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/coordinator"
 	"bunting.example/wqkv/internal/core/filesync"
@@ -69,7 +70,7 @@ type Env struct {
 	Payments   coordinator.Node
 	// PendingRequests, PendingWeight and PendingBytes measure the requests that are submitted and not answered.
 	PendingRequests, PendingWeight, PendingBytes int
-	// CreditsInFlight counts the calls of Host.SendCredit without a result. The driver decrements it.
+	// CreditsInFlight counts the calls of Host.SendCredit without a result.
 	CreditsInFlight int
 	// CreditResendBudget is the number of credits that shards may still send in this tick. Without it, the credits that a
 	// new leader adopts would stall its node, and the takeover that follows would stall the next.
@@ -86,6 +87,9 @@ type Env struct {
 	feed   feedState
 	// destinations is indexed by shard.
 	destinations []destinationState
+	// sharedCredits has the credits to all of them, and congestedAt is the latest of their times of that name.
+	sharedCredits admission.InFlight
+	congestedAt   time.Duration
 	// freeReadBatches are shared, so that the last is likely to be in the CPU's cache.
 	freeReadBatches []*readBatch
 	// result and credit live here because they would otherwise escape to the heap.

@@ -138,7 +138,7 @@ func (c *creditCarrier) receiveRequests(from quorum.NodeID, payload []byte) erro
 	c.bodies = c.bodies[:0]
 	var request command.SessionRequest
 	for reader := codec.NewReader(payload); reader.Len() > 0; {
-		if request.Decode(&reader) != nil || !isCarriedKind(command.PeekKind(request.Body)) {
+		if request.Decode(&reader) != nil || !command.PeekKind(request.Body).IsBegunWork() {
 			return codec.ErrMalformed
 		}
 		checked, refusal := checkRequest(&request, &c.decoded, AccessAdmin, clusterMap)
@@ -159,8 +159,6 @@ func (c *creditCarrier) receiveRequests(from quorum.NodeID, payload []byte) erro
 	}
 	return nil
 }
-
-func isCarriedKind(kind command.Kind) bool { return kind == command.Credit || kind.IsPaymentStep() }
 
 // drainResults follows the frames of an iteration.
 func (c *creditCarrier) drainResults() {

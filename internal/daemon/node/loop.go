@@ -122,8 +122,12 @@ func (l *eventLoop) submitRequest(request *clientRequest, body []byte) {
 		l.targets[ticket-1].isSampled = true
 		l.keySampler.beginSample(ticket, request.shard, body)
 	}
+	var deadline time.Duration
+	if request.timeout != 0 {
+		deadline = l.iterationTime + request.timeout
+	}
 	l.engine.Submit(engine.Request{
-		Ticket: ticket, Client: request.client, Shard: request.shard, KeyHash: request.keyHash, Body: body,
+		Ticket: ticket, Client: request.client, Shard: request.shard, KeyHash: request.keyHash, Deadline: deadline, Body: body,
 	})
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -13,6 +14,8 @@ import (
 const (
 	maxBufferedRequests     = 32 << 10
 	maxBufferedRequestBytes = 32 << 20
+	// begunWorkBufferFactor multiplies both for a batch with credits, which new requests must not keep out.
+	begunWorkBufferFactor = 2
 )
 
 // clientRequest is a validated request. Its body is the next size bytes of a shared buffer.
@@ -22,6 +25,8 @@ type clientRequest struct {
 	keyHash uint64
 	size    int
 	shard   quorum.ShardID
+	// timeout is the time that the caller had left when it sent the request, or 0.
+	timeout time.Duration
 }
 
 type requestBatch struct {
@@ -43,12 +48,19 @@ type requestBuffer struct {
 func (b *requestBuffer) pushRequests(requests []clientRequest, bodies []byte) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if len(b.filling.requests) >= maxBufferedRequests || len(b.filling.bodies) >= maxBufferedRequestBytes {
+	if b.isFull(1) && (b.isFull(begunWorkBufferFactor) || !slices.ContainsFunc(requests, isBegunWork)) {
 		return false
 	}
 	b.filling = requestBatch{append(b.filling.requests, requests...), append(b.filling.bodies, bodies...)}
 	return true
 }
+
+// isFull reports whether the buffer has reached factor times its limits.
+func (b *requestBuffer) isFull(factor int) bool {
+	return len(b.filling.requests) >= factor*maxBufferedRequests || len(b.filling.bodies) >= factor*maxBufferedRequestBytes
+}
+
+func isBegunWork(request clientRequest) bool { return request.kind.IsBegunWork() }
 
 // drainRequests passes every request to submit, which borrows it, and its shard to prefetch a few requests earlier.
 func (b *requestBuffer) drainRequests(prefetch func(shard quorum.ShardID, isRead bool), submit func(request *clientRequest, body []byte)) {

@@ -1,0 +1,53 @@
+package admission
+
+import "time"
+
+// markDecayDivisor is the inverse of the weight of one answer in InFlight.markedShare.
+const markDecayDivisor = 16
+
+// InFlight measures the begun work that a node has sent to one shard, or to all. Its count alone shows no overload, since
+// a slow or dead destination raises it too. Only marks show that further work would wait. The zero InFlight is empty.
+type InFlight struct {
+	count      int
+	throughput Throughput
+	// isMarked is the mark of the latest answer, and markedShare the smoothed share of the answers that had one.
+	isMarked    bool
+	markedShare float32
+}
+
+// GetCount returns the number of requests without a result.
+func (f *InFlight) GetCount() int { return f.count }
+
+// AddRequest counts a request until RemoveRequest.
+func (f *InFlight) AddRequest() { f.count++ }
+
+// RemoveRequest ends one AddRequest.
+func (f *InFlight) RemoveRequest() { f.count = max(f.count-1, 0) }
+
+// NoteAnswer records a request that its destination has executed.
+func (f *InFlight) NoteAnswer(isCongested bool, now time.Duration) {
+	f.throughput.AddCompletion(1, now)
+	f.noteMark(isCongested)
+}
+
+// NoteOverloadRefusal records a request that its destination had no capacity for.
+func (f *InFlight) NoteOverloadRefusal() { f.noteMark(true) }
+
+func (f *InFlight) noteMark(isCongested bool) {
+	f.isMarked = isCongested
+	f.markedShare -= f.markedShare / markDecayDivisor
+	if isCongested {
+		f.markedShare += 1.0 / markDecayDivisor
+	}
+}
+
+// IsMarked reports whether the latest answer had a mark.
+func (f *InFlight) IsMarked() bool { return f.isMarked }
+
+// IsMostlyMarked reports whether over half of the recent answers had one.
+func (f *InFlight) IsMostlyMarked() bool { return f.markedShare > 0.5 }
+
+// ExceedsDelay reports whether the requests in flight take at least delay at the recent throughput.
+func (f *InFlight) ExceedsDelay(delay time.Duration) bool {
+	return f.count >= max(f.throughput.GetWeight(delay), minIntervalWeight)
+}
