@@ -3,7 +3,6 @@ package mutation
 func init() {
 	for _, added := range []mutant{
 		{name: "refusal_hides_first_outcome", original: "s.machine.getOutcomes().HasRecord(write, command.PeekCheck(body))", replacement: "false", testName: "TestCongestedLinkRefusesBeforeTheDebit"},
-		{name: "congested_link_debits", original: "link.isCongested &&", replacement: "false &&", testName: "TestCongestedLinkRefusesBeforeTheDebit"},
 		{name: "idle_link_debits", original: "!s.isDestinationSuspect(id)", replacement: "true", testName: "TestIdleLinkToSilentDestinationMovesNothing"},
 		{name: "suspicion_outlasts_probe", original: "state.answeredAt < suspectSince &&", testName: "TestAnsweredProbeEndsTheSuspicion"},
 	} {

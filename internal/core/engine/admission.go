@@ -10,6 +10,9 @@ import (
 	"bunting.example/wqkv/internal/core/shard"
 )
 
+// begunWorkPendingFactor multiplies the limits on unanswered requests for credits and the steps of payments, so that new work cannot use them up.
+const begunWorkPendingFactor = 2
+
 func (e *Engine) startRequest(request *Request) {
 	ticket, id, body := request.Ticket, request.Shard, request.Body
 	target, kind := e.findShard(id), command.PeekKind(body)
@@ -87,7 +90,11 @@ func (e *Engine) hasPendingShare(target *hostedShard, kind command.Kind) bool {
 	if !kind.IsSettling() { // the shard's pending requests may be transfers that wait for this one
 		weight, sizeBytes = target.MeasurePending()
 	}
+	factor := 1
+	if kind.IsBegunWork() {
+		factor = begunWorkPendingFactor
+	}
 	maxWeight := min(e.options.MaxPendingRequests, math.MaxInt32) * shard.RequestWeight
-	return admission.HasShare(weight, e.env.PendingWeight, maxWeight) &&
-		admission.HasShare(sizeBytes, e.env.PendingBytes, e.options.MaxPendingBytes)
+	return admission.HasShare(weight, e.env.PendingWeight/factor, maxWeight) &&
+		admission.HasShare(sizeBytes, e.env.PendingBytes/factor, e.options.MaxPendingBytes)
 }

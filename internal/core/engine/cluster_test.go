@@ -54,6 +54,8 @@ type cluster struct {
 	inFlight []frame
 	// client is the connection of the next requests.
 	client engine.ClientID
+	// timeout is the time that their callers have left, or 0.
+	timeout time.Duration
 	// intercept, if set, sees every frame on a working link and blocks it by returning true.
 	intercept func(frame) bool
 	// observeStateCopy, if set, sees the header of every state copy.
@@ -75,7 +77,11 @@ func createClusterWithSegments(t testing.TB, segmentBytes int64, configure ...fu
 		Shard: dataShard, RunStep: c.stepAll, GetStatus: c.getStatus,
 		NewRequestID: func() command.RequestID { return command.BuildRequestID(c.getUnixMs(), 0, c.newID()) },
 		Submit: func(id quorum.NodeID, ticket engine.Ticket, target quorum.ShardID, keyHash uint64, body []byte) {
-			c.nodes[id].engine.Submit(engine.Request{Ticket: ticket, Client: c.client, Shard: target, KeyHash: keyHash, Body: body})
+			request := engine.Request{Ticket: ticket, Client: c.client, Shard: target, KeyHash: keyHash, Body: body}
+			if c.timeout != 0 {
+				request.Deadline = c.nodes[id].engine.GetMonotonicTime() + c.timeout
+			}
+			c.nodes[id].engine.Submit(request)
 		},
 	})
 	c.options.RecoveryTimeout, c.options.Mechanisms = recoveryTimeout, planner.Mechanisms{}

@@ -100,3 +100,26 @@ func TestOverloadedDestinationIsNotReportedAsSilent(t *testing.T) {
 	c.Advance(time.Second)
 	c.ExpectStatus(c.submitUnitTransfer(1), command.StatusUnavailable)
 }
+
+func TestBusyLinkResendsAllOfItsCredits(t *testing.T) {
+	t.Parallel()
+	const transferCount = 4
+	c := startPaymentCluster(t)
+	var credits []sentCredit
+	for index := range transferCount {
+		c.submitUnitTransfer(index)
+		credits = append(credits, c.takeCredit())
+	}
+	c.Advance(900 * time.Millisecond)
+	refusal := command.Result{Status: command.StatusExhausted, Refusal: command.RefusalQueueFull}
+	credits[0].complete(refusal)
+	credits[0] = c.takeCredit()
+	c.Advance(500 * time.Millisecond)
+	for _, credit := range credits {
+		credit.complete(refusal)
+	}
+	c.Advance(100 * time.Millisecond)
+	if len(c.credits) != transferCount {
+		t.Fatalf("%d credits were resent, expected %d", len(c.credits), transferCount)
+	}
+}

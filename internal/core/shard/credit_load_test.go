@@ -1,0 +1,60 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+const unusedDestination quorum.ShardID = 5000
+
+func (e *Env) answerCredit(id quorum.ShardID, result command.Result) {
+	e.noteCreditSend(id)
+	e.NoteCreditResult(new(BuildCreditResult(id, command.Delivery{}, &result)))
+}
+
+// buildLoadedEnv returns a node that completes 100 credits per interval, and has creditCount in flight to each of destinationCount shards.
+func buildLoadedEnv(destinationCount, creditCount int, isCongested bool) *Env {
+	env := &Env{}
+	env.Now = time.Hour
+	for index := range 100 {
+		env.answerCredit(quorum.ShardID(index%destinationCount), command.Result{IsCongested: isCongested})
+	}
+	for index := range destinationCount * creditCount {
+		env.noteCreditSend(quorum.ShardID(index % destinationCount))
+	}
+	return env
+}
+
+func TestTransitIsBoundedAcrossAllDestinations(t *testing.T) {
+	for name, test := range map[string]struct {
+		env                *Env
+		timeout            time.Duration
+		isUsedFull, isFull bool
+	}{
+		"one marked credit for each of many shards": {buildLoadedEnv(2400, 1, true), time.Hour, true, true},
+		"marked credits within the bound":           {buildLoadedEnv(150, 1, true), time.Hour, false, false},
+		"the same for a short timeout":              {buildLoadedEnv(150, 1, true), 150 * time.Millisecond, true, true},
+		"one hot shard":                             {buildLoadedEnv(1, 2400, true), time.Hour, true, false},
+		"slow or dead shards":                       {buildLoadedEnv(20, 2400, false), time.Hour, false, false},
+	} {
+		deadline := test.env.Now + test.timeout
+		if used, unused := test.env.isTransitFull(0, deadline), test.env.isTransitFull(unusedDestination, deadline); used != test.isUsedFull || unused != test.isFull {
+			t.Errorf("%s: isTransitFull is %t for a used shard and %t for another, expected %t and %t", name, used, unused, test.isUsedFull, test.isFull)
+		}
+	}
+}
+
+func TestOldMarksRefuseNoDebit(t *testing.T) {
+	env := buildLoadedEnv(100, 100, true)
+	env.Now += 2 * linkStallTimeout
+	if env.isTransitFull(0, 0) {
+		t.Error("debits are refused as an overload 2 s after the last answer")
+	}
+	env.answerCredit(0, command.Result{Status: command.StatusExhausted, Refusal: command.RefusalQueueFull})
+	if !env.isTransitFull(0, 0) {
+		t.Error("debits are admitted after the destination has refused a credit for overload")
+	}
+}
