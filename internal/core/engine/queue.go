@@ -100,10 +100,9 @@ func (e *Engine) Submit(request Request) {
 	q, now := &e.queue, e.now.Monotonic
 	e.finishPrefetches()
 	class := selectClass(command.PeekKind(request.Body))
-	queue, flow := &q.classes[class], request.Client
+	queue := &q.classes[class]
 	if class == classBegun {
 		request.Deadline = 0
-		flow = admission.FlowID(request.Shard) // so that the credits of a hot shard delay no others
 	}
 	switch {
 	case q.queuedCount == 0 && q.startedWeight < e.options.MaxIterationWeight:
@@ -111,7 +110,7 @@ func (e *Engine) Submit(request Request) {
 		q.startedWeight += weight
 		queue.throughput.AddCompletion(weight, now)
 		e.routeRequest(&request)
-	case !queue.HasShare(flow, e.getQueueLimit(class)):
+	case !queue.HasShare(request.Client, e.getQueueLimit(class)):
 		if now < queue.overloadedUntil {
 			queue.overloadedUntil = now + admission.BurstDelay
 		}
@@ -120,7 +119,7 @@ func (e *Engine) Submit(request Request) {
 		weight := request.getWeight()
 		request.Body = q.copyBody(request.Body)
 		queue.Quantum = writeWeight
-		queue.Push(flow, queuedRequest{request, weight, now}, weight, now)
+		queue.Push(request.Client, queuedRequest{request, weight, now}, weight, now)
 		q.queuedCount++
 	}
 }
