@@ -56,7 +56,7 @@ func createCluster(t *testing.T, table quorum.Table) *cluster {
 		RunStep: c.tickAll, RunInstant: c.deliverAll, GetStatus: c.getStatus,
 		NewRequestID: func() command.RequestID { return command.BuildRequestID(1, 0, uint64(len(c.Requests))) },
 		Submit: func(id quorum.NodeID, ticket shard.Ticket, _ quorum.ShardID, keyHash uint64, body []byte) {
-			c.nodes[id].replica.Submit(ticket, keyHash, body)
+			c.nodes[id].replica.Submit(ticket, keyHash, 0, body)
 		},
 	})
 	for id := quorum.NodeID(1); id <= nodeCount; id++ {
