@@ -58,6 +58,9 @@ type CaptureRequest struct {
 	// FirstSentAt goes with IdempotencyKey, and is not after the hold's first send. If it is zero and the shard has forgotten
 	// any idempotency key or was restored, a hold without a record is not canceled, and the error is [ErrFailedPrecondition].
 	FirstSentAt time.Time
+	// ExpiresAt is the first [WriteResult.ExpiresAt] that Hold has returned for this hold. The Capture does not apply from then on.
+	// If it is zero and a restore may have lost an earlier one that has passed, the error is [ErrInvalidArgument]. It needs protocol version 6.
+	ExpiresAt time.Time
 	// Metadata is up to MaxMetadataBytes of UTF-8 for the history. That of the call which closes the hold counts.
 	Metadata string
 }
@@ -123,6 +126,9 @@ func (r *CaptureRequest) prepareWrite() preparedWrite {
 	}}
 	write.setIdentity(r.RequestID, r.IdempotencyKey, r.FirstSentAt)
 	write.noteError(write.SetCapturedAmounts(r.Amount, r.LegAmounts, r.CaptureAll))
+	if !r.ExpiresAt.IsZero() {
+		write.noteError(write.SetCaptureExpiry(r.ExpiresAt))
+	}
 	return write
 }
 

@@ -7,7 +7,7 @@ The backup was restored, and the hold was resent unchanged, as the manual says. 
 
 **Cause.** The leader computed `expires_at` from its own time. The backup has no record of the hold, so only the resend's timestamp shows that the timeout may have started in the old cluster.
 
-## The fix
+## The first fix: count from the timestamp
 
 If the hold's `first_sent_at` or request ID is dated before the shard's lost horizon, the leader counts `expires_at` from that time, or from its own if that is earlier.
 The horizon is 10 minutes after the restore, to allow for a caller's fast clock, as in `Resolve`. It is 0 in a shard that was never restored.
@@ -24,10 +24,40 @@ The hold then behaves like one from the backup: its `Capture` is refused from `e
 **Cost.** One comparison for each hold. A new hold that is dated up to 10 minutes after a restore loses the time between its timestamp and its arrival, which includes the lag of a slow caller's clock.
 A `Capture` that was in time, and that the restore lost with its hold, cannot be repeated after `expires_at`. That was already so for a hold in the backup.
 
-## Open
+## The second fix: the Capture carries the first `expires_at`
 
-- **Without `first_sent_at`,** the resend of a keyed hold is identical to a new hold, at any time after the restore. The only safe rule would refuse all such holds for good, and so [stop existing clients](k352-restore-refuses-existing-clients.md) after a restore. It was not built.
-- **If the caller's clock was ahead** of the time from which the old leader counted, the new `expires_at` is later than the first by up to that lead. Nothing in the new cluster records the lead.
+Two cases remained. **Without `first_sent_at`,** the resend is identical to a new hold, at any time after the restore. **If the caller's clock was ahead,** the new `expires_at` was late by that lead: with 60 s, a hold of 8 s was captured after its first `expires_at` on processes.
 
-**Tests.** `TestHoldThatRestoreLostGetsNoSecondTimeout` and `TestHoldThatNoRestoreLostGetsWholeTimeout`, each with a mutant.
-`test/knownissues/resent_hold_gets_second_timeout.py` shows the first open case. With `--control` it sends `first_sent_at`: that failed before the fix and passes now, also with `--legs`.
+Only the caller still has that time, so `Capture` has the optional field `expires_at`, and does not apply from then on. Without the field, the store must decide from bounds:
+
+- A lost hold was proposed after its backup began. `restore` now passes that time to each shard (step 144), less 1 s for the clocks' uncertainty. A copy that is no snapshot gives no bound.
+- The old cluster refused timestamps more than 10 minutes ahead, so the timeout started at most that long before the timestamp.
+
+The later bound plus `hold_timeout` is the earliest first `expires_at`. The leader logs it with the hold. Before it, a `Capture` is timely in every history, and applies. From then on, one without the field gets `invalid_argument` with the cause, and the hold stays open.
+Checkpoints and backups copy that time, and the backup of a restored cluster passes on the first backup's time, because a hold may be resent only after a second restore.
+
+| Other option | Why not |
+|---|---|
+| Refuse every undated `Hold` after a restore | It [stops existing clients](k352-restore-refuses-existing-clients.md) in the hour of the disaster. With the bound, holds of 7 days keep working for 7 days from the backup, and `restore` prints what to change |
+| Return the earliest time as `expires_at` | No new field, but a new hold could never be captured, and its caller would notice only after it had shipped the goods |
+| Make the old cluster defer or refuse holds from a fast clock | Every such caller would pay in every cluster, for a restore that may never come. It does nothing for existing backups |
+| Return `first_sent_at` plus the timeout from the old cluster | Both answers would agree, but `expires_at` would be after the end of the timeout |
+| Compare with the caller's clock, which the Go client sends | The lead cancels only if the same uncorrected clock sends both calls. JSON and gRPC callers send none |
+
+**Cost.** The field and the rule need protocol version 6. A restored cluster refuses the timely `Capture` of a new hold that looks like a lost one, until the caller adds the field: the table is in `docs/hold-timing.md`. An open hold or transfer takes 8 more bytes of memory.
+
+### What no rule can decide
+
+Take a backup at time B, a restore at R, a time t from R to 10 minutes after B, and a timeout D that is shorter than t - B.
+
+1. A caller whose clock is ahead by t - B opens a hold just after B, with `first_sent_at` t. It expires at B + D. The caller resends it at t, and then sends a `Capture` without `expires_at`.
+2. Nothing happens after B. A caller with a right clock opens a new hold at t, with the same bytes, and sends the same `Capture`.
+
+The backup, the clocks of the nodes and every request to the new cluster are equal. The first `Capture` is late, and the second is timely. So a store either applies the first, or refuses the second, which is what every existing program sends with a right clock.
+The undated case is the same pair for any t, and there the store refuses, since one field in the hold avoids the refusal. Here nothing in the hold could.
+
+The store therefore takes a hold that is dated after the restore, and that arrives within 1 s of that date, for a first send. That is wrong only if the clock was ahead by the whole time from the first send to the resend, to within 1 s, and the `Capture` omits `expires_at`.
+It cannot happen if the restore ends 10 minutes after the old cluster stopped. `docs/guarantees.md` has it among the assumptions about clocks. Removing `isFreshSend` would end it, at the price that for 10 minutes after a restore no program without the field could capture a short hold.
+
+**Tests.** `TestHoldThatRestoreLostGetsNoSecondTimeout`, `TestHoldThatNoRestoreLostGetsWholeTimeout` and `TestCaptureOfAmbiguousHoldNeedsFirstExpiry`, with mutants.
+`TestCaptureThatIsTimelyInEveryHistoryNeedsNoExpiry` and `TestCaptureOfNewDatedHoldNeedsNoExpiry` show that nothing else is refused. On processes, both cases were refused with one and with two payers, and the second also after a further backup and restore.

@@ -19,7 +19,7 @@ func init() {
 		},
 		{
 			name: "canceled_closing_is_not_stored", file: "core/payment/debit.go",
-			original: "decoded.canceledClosings = closingSet(first.Reason &^ hasOriginFlag)", replacement: "",
+			original: "decoded.canceledClosings = closingSet(first.Reason &^ (hasOriginFlag | isAmbiguousFlag))", replacement: "",
 			testPackage: "core/kv", testName: "TestCanceledClosingNeverApplies",
 		},
 	}...)

@@ -1738,7 +1738,10 @@ type CaptureRequest struct {
 	// Up to 256 bytes of text for the history. That of the call which closes the hold counts.
 	Metadata string `protobuf:"bytes,7,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	// One amount for each leg of the hold, from 0 to the leg's, and not all 0. The rest returns to each payer.
-	LegAmounts    []int64 `protobuf:"varint,8,rep,packed,name=leg_amounts,json=legAmounts,proto3" json:"leg_amounts,omitempty"`
+	LegAmounts []int64 `protobuf:"varint,8,rep,packed,name=leg_amounts,json=legAmounts,proto3" json:"leg_amounts,omitempty"`
+	// The first expires_at that a Hold response has returned for this hold. The call does not apply from that time on.
+	// A restored cluster requires it if the hold may have had an earlier one that has passed. It needs protocol version 6.
+	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1825,6 +1828,13 @@ func (x *CaptureRequest) GetMetadata() string {
 func (x *CaptureRequest) GetLegAmounts() []int64 {
 	if x != nil {
 		return x.LegAmounts
+	}
+	return nil
+}
+
+func (x *CaptureRequest) GetExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpiresAt
 	}
 	return nil
 }
@@ -3926,7 +3936,7 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x129\n" +
 	"\n" +
 	"expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12(\n" +
-	"\x10failed_leg_index\x18\x06 \x01(\rR\x0efailedLegIndex\"\xc7\x02\n" +
+	"\x10failed_leg_index\x18\x06 \x01(\rR\x0efailedLegIndex\"\x82\x03\n" +
 	"\x0eCaptureRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1d\n" +
 	"\n" +
@@ -3938,7 +3948,9 @@ const file_wqkv_v1_kv_proto_rawDesc = "" +
 	"captureAll\x88\x01\x01\x12\x1a\n" +
 	"\bmetadata\x18\a \x01(\tR\bmetadata\x12\x1f\n" +
 	"\vleg_amounts\x18\b \x03(\x03R\n" +
-	"legAmountsB\t\n" +
+	"legAmounts\x129\n" +
+	"\n" +
+	"expires_at\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAtB\t\n" +
 	"\a_amountB\x0e\n" +
 	"\f_capture_all\"\xaa\x01\n" +
 	"\x0fCaptureResponse\x12\x18\n" +
@@ -4214,67 +4226,68 @@ var file_wqkv_v1_kv_proto_depIdxs = []int32{
 	13, // 20: wqkv.v1.HoldRequest.legs:type_name -> wqkv.v1.Leg
 	44, // 21: wqkv.v1.HoldResponse.expires_at:type_name -> google.protobuf.Timestamp
 	44, // 22: wqkv.v1.CaptureRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	44, // 23: wqkv.v1.VoidRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	22, // 24: wqkv.v1.CreateAccountRequest.rules:type_name -> wqkv.v1.AccountRules
-	44, // 25: wqkv.v1.CreateAccountRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	22, // 26: wqkv.v1.UpdateAccountRequest.rules:type_name -> wqkv.v1.AccountRules
-	44, // 27: wqkv.v1.UpdateAccountRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	29, // 28: wqkv.v1.GetAccountResponse.account:type_name -> wqkv.v1.Account
-	22, // 29: wqkv.v1.Account.rules:type_name -> wqkv.v1.AccountRules
-	32, // 30: wqkv.v1.ListHoldsResponse.holds:type_name -> wqkv.v1.OpenHold
-	13, // 31: wqkv.v1.OpenHold.legs:type_name -> wqkv.v1.Leg
-	44, // 32: wqkv.v1.OpenHold.expires_at:type_name -> google.protobuf.Timestamp
-	35, // 33: wqkv.v1.ScanResponse.entries:type_name -> wqkv.v1.Entry
-	44, // 34: wqkv.v1.Change.time:type_name -> google.protobuf.Timestamp
-	37, // 35: wqkv.v1.Change.legs:type_name -> wqkv.v1.ChangeLeg
-	44, // 36: wqkv.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
-	44, // 37: wqkv.v1.ListChangesRequest.end_time:type_name -> google.protobuf.Timestamp
-	36, // 38: wqkv.v1.ListChangesResponse.changes:type_name -> wqkv.v1.Change
-	44, // 39: wqkv.v1.ListChangesResponse.retained_since:type_name -> google.protobuf.Timestamp
-	44, // 40: wqkv.v1.LookupRequest.first_sent_at:type_name -> google.protobuf.Timestamp
-	44, // 41: wqkv.v1.LookupResponse.expires_at:type_name -> google.protobuf.Timestamp
-	36, // 42: wqkv.v1.WatchResponse.changes:type_name -> wqkv.v1.Change
-	0,  // 43: wqkv.v1.KV.Get:input_type -> wqkv.v1.GetRequest
-	2,  // 44: wqkv.v1.KV.BatchGet:input_type -> wqkv.v1.BatchGetRequest
-	5,  // 45: wqkv.v1.KV.Put:input_type -> wqkv.v1.PutRequest
-	7,  // 46: wqkv.v1.KV.Delete:input_type -> wqkv.v1.DeleteRequest
-	9,  // 47: wqkv.v1.KV.Add:input_type -> wqkv.v1.AddRequest
-	11, // 48: wqkv.v1.KV.Resolve:input_type -> wqkv.v1.ResolveRequest
-	14, // 49: wqkv.v1.KV.Transfer:input_type -> wqkv.v1.TransferRequest
-	16, // 50: wqkv.v1.KV.Hold:input_type -> wqkv.v1.HoldRequest
-	18, // 51: wqkv.v1.KV.Capture:input_type -> wqkv.v1.CaptureRequest
-	20, // 52: wqkv.v1.KV.Void:input_type -> wqkv.v1.VoidRequest
-	23, // 53: wqkv.v1.KV.CreateAccount:input_type -> wqkv.v1.CreateAccountRequest
-	25, // 54: wqkv.v1.KV.UpdateAccount:input_type -> wqkv.v1.UpdateAccountRequest
-	27, // 55: wqkv.v1.KV.GetAccount:input_type -> wqkv.v1.GetAccountRequest
-	30, // 56: wqkv.v1.KV.ListHolds:input_type -> wqkv.v1.ListHoldsRequest
-	33, // 57: wqkv.v1.KV.Scan:input_type -> wqkv.v1.ScanRequest
-	38, // 58: wqkv.v1.KV.ListChanges:input_type -> wqkv.v1.ListChangesRequest
-	40, // 59: wqkv.v1.KV.Lookup:input_type -> wqkv.v1.LookupRequest
-	42, // 60: wqkv.v1.KV.Watch:input_type -> wqkv.v1.WatchRequest
-	1,  // 61: wqkv.v1.KV.Get:output_type -> wqkv.v1.GetResponse
-	3,  // 62: wqkv.v1.KV.BatchGet:output_type -> wqkv.v1.BatchGetResponse
-	6,  // 63: wqkv.v1.KV.Put:output_type -> wqkv.v1.PutResponse
-	8,  // 64: wqkv.v1.KV.Delete:output_type -> wqkv.v1.DeleteResponse
-	10, // 65: wqkv.v1.KV.Add:output_type -> wqkv.v1.AddResponse
-	12, // 66: wqkv.v1.KV.Resolve:output_type -> wqkv.v1.ResolveResponse
-	15, // 67: wqkv.v1.KV.Transfer:output_type -> wqkv.v1.TransferResponse
-	17, // 68: wqkv.v1.KV.Hold:output_type -> wqkv.v1.HoldResponse
-	19, // 69: wqkv.v1.KV.Capture:output_type -> wqkv.v1.CaptureResponse
-	21, // 70: wqkv.v1.KV.Void:output_type -> wqkv.v1.VoidResponse
-	24, // 71: wqkv.v1.KV.CreateAccount:output_type -> wqkv.v1.CreateAccountResponse
-	26, // 72: wqkv.v1.KV.UpdateAccount:output_type -> wqkv.v1.UpdateAccountResponse
-	28, // 73: wqkv.v1.KV.GetAccount:output_type -> wqkv.v1.GetAccountResponse
-	31, // 74: wqkv.v1.KV.ListHolds:output_type -> wqkv.v1.ListHoldsResponse
-	34, // 75: wqkv.v1.KV.Scan:output_type -> wqkv.v1.ScanResponse
-	39, // 76: wqkv.v1.KV.ListChanges:output_type -> wqkv.v1.ListChangesResponse
-	41, // 77: wqkv.v1.KV.Lookup:output_type -> wqkv.v1.LookupResponse
-	43, // 78: wqkv.v1.KV.Watch:output_type -> wqkv.v1.WatchResponse
-	61, // [61:79] is the sub-list for method output_type
-	43, // [43:61] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	44, // 23: wqkv.v1.CaptureRequest.expires_at:type_name -> google.protobuf.Timestamp
+	44, // 24: wqkv.v1.VoidRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	22, // 25: wqkv.v1.CreateAccountRequest.rules:type_name -> wqkv.v1.AccountRules
+	44, // 26: wqkv.v1.CreateAccountRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	22, // 27: wqkv.v1.UpdateAccountRequest.rules:type_name -> wqkv.v1.AccountRules
+	44, // 28: wqkv.v1.UpdateAccountRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	29, // 29: wqkv.v1.GetAccountResponse.account:type_name -> wqkv.v1.Account
+	22, // 30: wqkv.v1.Account.rules:type_name -> wqkv.v1.AccountRules
+	32, // 31: wqkv.v1.ListHoldsResponse.holds:type_name -> wqkv.v1.OpenHold
+	13, // 32: wqkv.v1.OpenHold.legs:type_name -> wqkv.v1.Leg
+	44, // 33: wqkv.v1.OpenHold.expires_at:type_name -> google.protobuf.Timestamp
+	35, // 34: wqkv.v1.ScanResponse.entries:type_name -> wqkv.v1.Entry
+	44, // 35: wqkv.v1.Change.time:type_name -> google.protobuf.Timestamp
+	37, // 36: wqkv.v1.Change.legs:type_name -> wqkv.v1.ChangeLeg
+	44, // 37: wqkv.v1.ListChangesRequest.start_time:type_name -> google.protobuf.Timestamp
+	44, // 38: wqkv.v1.ListChangesRequest.end_time:type_name -> google.protobuf.Timestamp
+	36, // 39: wqkv.v1.ListChangesResponse.changes:type_name -> wqkv.v1.Change
+	44, // 40: wqkv.v1.ListChangesResponse.retained_since:type_name -> google.protobuf.Timestamp
+	44, // 41: wqkv.v1.LookupRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	44, // 42: wqkv.v1.LookupResponse.expires_at:type_name -> google.protobuf.Timestamp
+	36, // 43: wqkv.v1.WatchResponse.changes:type_name -> wqkv.v1.Change
+	0,  // 44: wqkv.v1.KV.Get:input_type -> wqkv.v1.GetRequest
+	2,  // 45: wqkv.v1.KV.BatchGet:input_type -> wqkv.v1.BatchGetRequest
+	5,  // 46: wqkv.v1.KV.Put:input_type -> wqkv.v1.PutRequest
+	7,  // 47: wqkv.v1.KV.Delete:input_type -> wqkv.v1.DeleteRequest
+	9,  // 48: wqkv.v1.KV.Add:input_type -> wqkv.v1.AddRequest
+	11, // 49: wqkv.v1.KV.Resolve:input_type -> wqkv.v1.ResolveRequest
+	14, // 50: wqkv.v1.KV.Transfer:input_type -> wqkv.v1.TransferRequest
+	16, // 51: wqkv.v1.KV.Hold:input_type -> wqkv.v1.HoldRequest
+	18, // 52: wqkv.v1.KV.Capture:input_type -> wqkv.v1.CaptureRequest
+	20, // 53: wqkv.v1.KV.Void:input_type -> wqkv.v1.VoidRequest
+	23, // 54: wqkv.v1.KV.CreateAccount:input_type -> wqkv.v1.CreateAccountRequest
+	25, // 55: wqkv.v1.KV.UpdateAccount:input_type -> wqkv.v1.UpdateAccountRequest
+	27, // 56: wqkv.v1.KV.GetAccount:input_type -> wqkv.v1.GetAccountRequest
+	30, // 57: wqkv.v1.KV.ListHolds:input_type -> wqkv.v1.ListHoldsRequest
+	33, // 58: wqkv.v1.KV.Scan:input_type -> wqkv.v1.ScanRequest
+	38, // 59: wqkv.v1.KV.ListChanges:input_type -> wqkv.v1.ListChangesRequest
+	40, // 60: wqkv.v1.KV.Lookup:input_type -> wqkv.v1.LookupRequest
+	42, // 61: wqkv.v1.KV.Watch:input_type -> wqkv.v1.WatchRequest
+	1,  // 62: wqkv.v1.KV.Get:output_type -> wqkv.v1.GetResponse
+	3,  // 63: wqkv.v1.KV.BatchGet:output_type -> wqkv.v1.BatchGetResponse
+	6,  // 64: wqkv.v1.KV.Put:output_type -> wqkv.v1.PutResponse
+	8,  // 65: wqkv.v1.KV.Delete:output_type -> wqkv.v1.DeleteResponse
+	10, // 66: wqkv.v1.KV.Add:output_type -> wqkv.v1.AddResponse
+	12, // 67: wqkv.v1.KV.Resolve:output_type -> wqkv.v1.ResolveResponse
+	15, // 68: wqkv.v1.KV.Transfer:output_type -> wqkv.v1.TransferResponse
+	17, // 69: wqkv.v1.KV.Hold:output_type -> wqkv.v1.HoldResponse
+	19, // 70: wqkv.v1.KV.Capture:output_type -> wqkv.v1.CaptureResponse
+	21, // 71: wqkv.v1.KV.Void:output_type -> wqkv.v1.VoidResponse
+	24, // 72: wqkv.v1.KV.CreateAccount:output_type -> wqkv.v1.CreateAccountResponse
+	26, // 73: wqkv.v1.KV.UpdateAccount:output_type -> wqkv.v1.UpdateAccountResponse
+	28, // 74: wqkv.v1.KV.GetAccount:output_type -> wqkv.v1.GetAccountResponse
+	31, // 75: wqkv.v1.KV.ListHolds:output_type -> wqkv.v1.ListHoldsResponse
+	34, // 76: wqkv.v1.KV.Scan:output_type -> wqkv.v1.ScanResponse
+	39, // 77: wqkv.v1.KV.ListChanges:output_type -> wqkv.v1.ListChangesResponse
+	41, // 78: wqkv.v1.KV.Lookup:output_type -> wqkv.v1.LookupResponse
+	43, // 79: wqkv.v1.KV.Watch:output_type -> wqkv.v1.WatchResponse
+	62, // [62:80] is the sub-list for method output_type
+	44, // [44:62] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_kv_proto_init() }

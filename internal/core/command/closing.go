@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"bunting.example/wqkv/internal/base/codec"
 )
@@ -16,6 +17,18 @@ type CaptureArguments struct {
 	Amount int64
 	// SentAtMs is the caller's wall clock, or 0. It needs protocol version 5. The leader removes it, so no entry has it.
 	SentAtMs int64
+	// ExpiresAtMs is the first expires_at that the caller has received for the hold, or 0. It needs protocol version 6.
+	// Only the leader reads it, and a repeat may have another.
+	ExpiresAtMs int64
+}
+
+// SetCaptureExpiry sets Capture.ExpiresAtMs to a time that the caller has passed.
+func (c *Command) SetCaptureExpiry(expiresAt time.Time) error {
+	if expiresAt.Before(time.UnixMilli(1)) || expiresAt.After(time.UnixMilli(maxClockMs)) {
+		return fmt.Errorf("expires_at is %s; expected the time that Hold has returned", expiresAt.UTC().Format(time.RFC3339))
+	}
+	c.Capture.ExpiresAtMs = expiresAt.UnixMilli()
+	return nil
 }
 
 // SetCaptureAmount sets the amount of a Capture from the two fields of the API, of which exactly one must be set.
@@ -45,9 +58,12 @@ func (a *CaptureArguments) validate() error {
 	return nil
 }
 
-// appendClosingTrailer omits a FirstSentMs of 0 unless a Scope follows, which gives a Capture or a Void its encoding of protocol version 2.
+// appendClosingTrailer omits a FirstSentMs of 0 unless another field follows, which gives a Capture or a Void its encoding of protocol version 2.
 func (c *Command) appendClosingTrailer(dst []byte) []byte {
 	switch {
+	case c.Capture.ExpiresAtMs != 0:
+		dst = codec.AppendBytes(binary.AppendVarint(dst, c.FirstSentMs), []byte(c.Scope))
+		return binary.AppendUvarint(dst, uint64(c.Capture.ExpiresAtMs))
 	case len(c.Scope) > 0:
 		return codec.AppendBytes(binary.AppendVarint(dst, c.FirstSentMs), []byte(c.Scope))
 	case c.FirstSentMs != 0:
@@ -66,7 +82,10 @@ func (c *Command) readClosingTrailer(reader *codec.Reader) {
 		c.Scope = reader.Bytes()
 		isEmpty = len(c.Scope) == 0
 	}
-	if isEmpty {
+	if c.Kind == Capture {
+		c.Capture.ExpiresAtMs = readOptionalMs(reader)
+	}
+	if isEmpty && c.Capture.ExpiresAtMs == 0 {
 		reader.Fail()
 	}
 }

@@ -93,10 +93,12 @@ const (
 	// RestoreChainedRecords is RestoreRecords for the RestoreBatch in Records, and adds it at most once.
 	// Its answer has a RestoreCursor as Value. It needs protocol version 5.
 	RestoreChainedRecords RestoreStep = 78
+	// RestoreBackupTime tells a restoring shard that every write which the backup lacks was proposed after HorizonMs. It needs protocol version 6.
+	RestoreBackupTime RestoreStep = 144
 )
 
 func (s RestoreStep) isKnown() bool {
-	return s <= RestoreRequestHorizon || s.needsVersion5()
+	return s <= RestoreRequestHorizon || s.needsVersion5() || s == RestoreBackupTime
 }
 
 func (s RestoreStep) needsVersion5() bool {

@@ -27,6 +27,9 @@ type TransferArguments struct {
 	ClockMs int64
 	// ExpiresAtMs is the wall time from which a hold cannot be captured. The leader sets it, with ClockMs, from protocol version 5.
 	ExpiresAtMs int64
+	// AmbiguousFromMs, unless it is 0, is the earliest expires_at that the hold may have had before a restore lost it.
+	// The leader sets it, with ExpiresAtMs, from protocol version 6.
+	AmbiguousFromMs int64
 }
 
 // SetHoldTimeout makes a Transfer a hold. It rounds up to a millisecond, so that no timeout means none.
@@ -47,8 +50,12 @@ func (a *TransferArguments) appendTo(dst []byte) []byte {
 		return dst
 	}
 	dst = binary.AppendUvarint(dst, uint64(a.ClockMs))
-	if a.ExpiresAtMs != 0 {
-		dst = binary.AppendUvarint(dst, uint64(a.ExpiresAtMs))
+	if a.ExpiresAtMs == 0 {
+		return dst
+	}
+	dst = binary.AppendUvarint(dst, uint64(a.ExpiresAtMs))
+	if a.AmbiguousFromMs != 0 {
+		dst = binary.AppendUvarint(dst, uint64(a.AmbiguousFromMs))
 	}
 	return dst
 }
@@ -60,6 +67,7 @@ func (a *TransferArguments) readFrom(reader *codec.Reader) {
 	a.HoldTimeoutMs = readDurationMs(reader)
 	a.ClockMs = readOptionalMs(reader)
 	a.ExpiresAtMs = readOptionalMs(reader)
+	a.AmbiguousFromMs = readOptionalMs(reader)
 }
 
 // readOptionalMs reads a last field that is omitted if it is 0.

@@ -9,19 +9,30 @@ import (
 	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/outcome"
+	"bunting.example/wqkv/internal/testsupport/scripted"
 )
 
 const resentHoldTimeout = time.Minute
 
 // startRestoredCluster returns a cluster whose restore has just finished, with a balance in each key.
 func startRestoredCluster(t *testing.T) *paymentCluster {
+	return startClusterFromBackup(t, 0)
+}
+
+// startClusterFromBackup is startRestoredCluster for a backup of backupAge. With 0, the restore records no time of the backup.
+func startClusterFromBackup(t *testing.T, backupAge time.Duration) *paymentCluster {
 	c := &paymentCluster{cluster: createCluster(t), from: []byte("from"), to: []byte("to")}
 	c.clusterMap.ProtocolVersion = protocol.Latest
 	c.sendMap(allNodes...)
 	c.waitForRecovery(allNodes...)
 	horizons := command.RestoreArguments{Step: command.RestoreIdentityHorizons, BackupID: 1, Records: new(outcome.Horizons).AppendTo(nil)}
 	fence := command.FenceArguments{HorizonMs: c.getUnixMs()}
-	for _, step := range []command.Command{buildRestoreStep(command.RestoreBegin), horizons.BuildCommand(), fence.BuildCommand(), buildRestoreStep(command.RestoreFinish)} {
+	steps := []command.Command{buildRestoreStep(command.RestoreBegin), horizons.BuildCommand(), fence.BuildCommand()}
+	if backupAge != 0 {
+		backupTime := command.RestoreArguments{Step: command.RestoreBackupTime, BackupID: 1, HorizonMs: c.getUnixMs() - backupAge.Milliseconds()}
+		steps = append(steps, backupTime.BuildCommand())
+	}
+	for _, step := range append(steps, buildRestoreStep(command.RestoreFinish)) {
 		c.ExpectStatus(c.Submit(1, step), command.StatusOK)
 	}
 	for _, key := range [][]byte{c.from, c.to} {
@@ -98,4 +109,78 @@ func TestHoldThatNoRestoreLostGetsWholeTimeout(t *testing.T) {
 	expectWholeTimeout(restored, "fast caller", restored.getUnixMs()+5000)
 	restored.Advance(command.MaxRequestIDLead + 2*time.Second)
 	expectWholeTimeout(restored, "after the horizon", restored.getUnixMs()-1000)
+}
+
+// captureWithExpiry submits a Capture of the whole hold, with expiresAtMs.
+func (c *paymentCluster) captureWithExpiry(idempotencyKey string, expiresAtMs int64) *scripted.Request {
+	capture := c.buildPayment(command.Capture, idempotencyKey)
+	capture.Capture = command.CaptureArguments{ExpiresAtMs: expiresAtMs}
+	return c.submitByKey(1, capture)
+}
+
+func (c *paymentCluster) expectCaptureRefused(idempotencyKey string, expiresAtMs int64, expected command.Status) {
+	c.T.Helper()
+	message := c.ExpectStatus(c.captureWithExpiry(idempotencyKey, expiresAtMs), expected).Message
+	if !strings.Contains(message, "expires_at") {
+		c.T.Fatalf("the Capture of %q is refused with the message %q, expected it to name expires_at", idempotencyKey, message)
+	}
+}
+
+func (c *paymentCluster) expectCaptureDecided(idempotencyKey string, expiresAtMs int64) {
+	c.T.Helper()
+	transitCount := c.getStatus(1).Store.Payments.TransitCount
+	c.captureWithExpiry(idempotencyKey, expiresAtMs)
+	c.WaitUntil("the hold is captured", func() bool { return c.getStatus(1).Store.Payments.TransitCount == transitCount+1 })
+}
+
+func TestCaptureOfAmbiguousHoldNeedsFirstExpiry(t *testing.T) {
+	t.Parallel()
+	// Each is the lead of first_sent_at over the time of the resend.
+	leads := map[string]time.Duration{"undated": 0, "clock still ahead": time.Minute, "dated after the restore": -2 * time.Second, "dated before the restore": -15 * time.Second}
+	for name, lead := range leads {
+		for legCount := 1; legCount <= 2; legCount++ {
+			t.Run(fmt.Sprint(name, " with ", legCount, " legs"), func(t *testing.T) {
+				c := startClusterFromBackup(t, 2*resentHoldTimeout)
+				if legCount > 1 {
+					c.convertToAccount(1, c.from)
+				}
+				c.Advance(5 * time.Second)
+				var firstSentMs int64
+				if lead != 0 {
+					firstSentMs = c.getUnixMs() + lead.Milliseconds()
+				}
+				expiresAtMs := c.openHoldSentAt("lost", firstSentMs, legCount)
+				c.expectCaptureRefused("lost", 0, command.StatusInvalid)
+				c.expectCaptureRefused("lost", c.getUnixMs()-1, command.StatusUnavailable)
+				c.expectEqualReplicas()
+				if legCount == 1 {
+					c.expectCaptureDecided("lost", expiresAtMs)
+				} else {
+					c.ExpectStatus(c.submitByKey(1, c.buildPayment(command.Void, "lost")), command.StatusOK)
+				}
+			})
+		}
+	}
+}
+
+func TestCaptureThatIsTimelyInEveryHistoryNeedsNoExpiry(t *testing.T) {
+	t.Parallel()
+	c := startClusterFromBackup(t, resentHoldTimeout-10*time.Second)
+	c.openHoldSentAt("early", 0, 1)
+	c.openHoldSentAt("late", 0, 1)
+	c.Advance(9 * time.Second)
+	c.expectCaptureDecided("early", 0)
+	c.Advance(time.Second)
+	c.expectCaptureRefused("late", 0, command.StatusInvalid)
+}
+
+func TestCaptureOfNewDatedHoldNeedsNoExpiry(t *testing.T) {
+	t.Parallel()
+	c := startClusterFromBackup(t, time.Hour)
+	c.openHoldSentAt("fresh", c.getUnixMs(), 1)
+	c.expectCaptureDecided("fresh", 0)
+	c = startClusterFromBackup(t, time.Hour)
+	c.Advance(command.MaxRequestIDLead + 10*time.Second)
+	c.openHoldSentAt("after the horizon", c.getUnixMs()-5000, 1)
+	c.expectCaptureDecided("after the horizon", 0)
 }

@@ -25,7 +25,16 @@ type Horizons struct {
 	RequiresFirstSend bool
 	// latestSentMs is the highest timestamp among the transfers in transit. Those that are credited become records without a time.
 	latestSentMs int64
+	// BackupTimeMs is State.GetBackupTimeMs of a shard that was restored itself. A write that this earlier restore
+	// has lost may be resent only after the next one. It needs protocol version 6, and command.RestoreBackupTime loads it.
+	BackupTimeMs int64
 }
+
+// The flags of encoded Horizons.
+const (
+	requiresFirstSendFlag = 1
+	hasBackupTimeFlag     = 2
+)
 
 // BuildHorizons returns the horizons of a backup that has IterateRequestOutcomes(fromMs).
 // unsettled are the transfers in transit, which have no outcome yet.
@@ -35,6 +44,7 @@ func (s *View) BuildHorizons(fromMs int64, unsettled []Digest) Horizons {
 		Version7Ms:        s.version7HorizonMs,
 		SentMs:            s.sentHorizonMs,
 		RequiresFirstSend: s.requiresFirstSend,
+		BackupTimeMs:      s.backupTimeMs,
 	}
 	// Up to protocol version 4, a restore could ignore future request IDs, and only stop their cancellation.
 	if s.lostHorizonMs > min(s.horizonMs, fromMs)+command.MaxRequestIDLead.Milliseconds() {
@@ -52,7 +62,7 @@ func (s *View) BuildHorizons(fromMs int64, unsettled []Digest) Horizons {
 	return horizons
 }
 
-// Merge makes h cover what other covers. If that needs too many gaps, those nearest to nowMs remain.
+// Merge makes h cover what other covers, except for BackupTimeMs. If that needs too many gaps, those nearest to nowMs remain.
 func (h *Horizons) Merge(other Horizons, nowMs int64) {
 	h.requests.merge(other.requests, nowMs)
 	h.Version7Ms = max(h.Version7Ms, other.Version7Ms)
@@ -76,7 +86,15 @@ func (h *Horizons) AppendTo(dst []byte) []byte {
 	for _, field := range [...]int64{h.Version7Ms, h.SentMs, h.latestSentMs, h.requests.horizonMs} {
 		dst = binary.AppendVarint(dst, field)
 	}
-	dst = codec.AppendBool(dst, h.RequiresFirstSend)
+	var flags byte
+	if h.RequiresFirstSend {
+		flags = requiresFirstSendFlag
+	}
+	if h.BackupTimeMs == 0 {
+		dst = append(dst, flags)
+	} else {
+		dst = binary.AppendVarint(append(dst, flags|hasBackupTimeFlag), h.BackupTimeMs)
+	}
 	for _, gap := range h.requests.horizonGaps {
 		dst = gap.appendTo(dst)
 	}
@@ -88,7 +106,14 @@ func DecodeHorizons(encoded []byte) (Horizons, error) {
 	fields := codec.NewReader(encoded)
 	horizons := Horizons{Version7Ms: fields.Varint(), SentMs: fields.Varint(), latestSentMs: fields.Varint()}
 	horizons.requests.horizonMs = fields.Varint()
-	horizons.RequiresFirstSend = fields.Bool()
+	flags := fields.Byte()
+	horizons.RequiresFirstSend = flags&requiresFirstSendFlag != 0
+	if flags&hasBackupTimeFlag != 0 {
+		horizons.BackupTimeMs = fields.Varint()
+	}
+	if flags&^(requiresFirstSendFlag|hasBackupTimeFlag) != 0 {
+		fields.Fail()
+	}
 	horizons.requests.readHorizonGaps(&fields)
 	return horizons, fields.Finish()
 }

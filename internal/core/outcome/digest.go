@@ -91,6 +91,7 @@ func AppendArguments(dst []byte, request *command.Command, keptFlags command.Fla
 	if request.Kind.IsClosing() {
 		arguments.Metadata = nil
 		arguments.Scope = nil
+		arguments.Capture.ExpiresAtMs = 0
 	}
 	return codec.AppendUint64(arguments.AppendTo(dst), valueHash)
 }

@@ -40,6 +40,8 @@ type State struct {
 	version7HorizonMs int64
 	// lostHorizonMs is above the timestamp of every request ID that a restore may have lost.
 	lostHorizonMs int64
+	// backupTimeMs is before the proposal of every write that a restore has lost. It is 0 unless that ran at protocol version 6.
+	backupTimeMs int64
 	// mayHaveUnkeyedRecords is false only if no key that has a secret has a record under an unkeyed identity.
 	mayHaveUnkeyedRecords bool
 	unkeyed               UnkeyedIdentities
@@ -104,6 +106,12 @@ func (s *State) HasAnswered() bool {
 
 // GetLostHorizonMs returns a time after every request ID that a restore may have lost, or 0.
 func (s *State) GetLostHorizonMs() int64 { return s.lostHorizonMs }
+
+// GetBackupTimeMs returns a time before the proposal of every write that a restore has lost, or 0 if none has recorded it.
+func (s *State) GetBackupTimeMs() int64 { return s.backupTimeMs }
+
+// SetBackupTime executes command.RestoreBackupTime.
+func (s *State) SetBackupTime(backupTimeMs int64) { s.backupTimeMs = max(backupTimeMs, 1) }
 
 // RaiseLostHorizon records that a restore may have lost the request IDs before horizonMs.
 func (s *State) RaiseLostHorizon(horizonMs int64) { s.lostHorizonMs = max(s.lostHorizonMs, horizonMs) }

@@ -11,6 +11,7 @@ type View struct {
 	requestHorizon
 	version7HorizonMs int64
 	lostHorizonMs     int64
+	backupTimeMs      int64
 	buckets           []bucketView
 	// listsUnkeyedRecords is State.mayHaveUnkeyedRecords, which goes without saying below protocol version 5.
 	listsUnkeyedRecords bool
@@ -31,6 +32,7 @@ func (s *State) OpenView(clockMs int64) View {
 		requestHorizon:    s.requestHorizon,
 		version7HorizonMs: s.version7HorizonMs,
 		lostHorizonMs:     s.lostHorizonMs,
+		backupTimeMs:      s.backupTimeMs,
 		buckets:           s.requests.freezeBuckets(),
 		retentionState:    s.retentionState,
 		archiveView:       s.openView(),

@@ -75,6 +75,9 @@ func (s *View) YieldHorizons(yield stateformat.YieldSection) bool {
 	if s.lostHorizonMs != 0 && !yield(stateformat.LostHorizonSection, binary.AppendVarint(nil, s.lostHorizonMs)) {
 		return false
 	}
+	if s.backupTimeMs != 0 && !yield(stateformat.BackupTimeSection, binary.AppendVarint(nil, s.backupTimeMs)) {
+		return false
+	}
 	if s.version7HorizonMs != 0 && !yield(stateformat.Version7HorizonSection, binary.AppendVarint(nil, s.version7HorizonMs)) {
 		return false
 	}
@@ -93,6 +96,8 @@ func (s *State) LoadSection(tag stateformat.SectionTag, fields *codec.Reader) bo
 		s.mayHaveUnkeyedRecords = true
 	case stateformat.LostHorizonSection:
 		s.lostHorizonMs = fields.Varint()
+	case stateformat.BackupTimeSection:
+		s.backupTimeMs = fields.Varint()
 	case stateformat.Version7HorizonSection:
 		s.version7HorizonMs = fields.Varint()
 	case stateformat.RetentionSection:

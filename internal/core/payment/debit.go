@@ -23,6 +23,8 @@ type debit struct {
 	// version and balance are those of From after the debit.
 	version uint64
 	balance int64
+	// ambiguousFromMs is command.TransferArguments.AmbiguousFromMs of an open hold.
+	ambiguousFromMs int64
 	// canceledClosings has an effect only in an open hold. It is 0 below protocol version 5.
 	canceledClosings closingSet
 }
@@ -34,6 +36,8 @@ const (
 	debitOverheadBytes = 184
 	// hasOriginFlag shares the byte of the encoding that has canceledClosings. The origin then follows the keys.
 	hasOriginFlag = 4
+	// isAmbiguousFlag is in that byte too, from protocol version 6. ambiguousFromMs then precedes the amount.
+	isAmbiguousFlag = 8
 )
 
 // deferredCreditFingerprint marks a deferred refund that is a payee's credit, and so no money of a write of that key. Any other has 0.
@@ -56,8 +60,14 @@ func (d *debit) appendTo(dst []byte) []byte {
 	if d.creditOrigin != nil {
 		first.Reason |= hasOriginFlag
 	}
-	dst = first.AppendTo(id.AppendTo(dst))
-	dst = binary.AppendUvarint(d.AppendTimestamp(dst), uint64(d.Amount))
+	if d.ambiguousFromMs != 0 {
+		first.Reason |= isAmbiguousFlag
+	}
+	dst = d.AppendTimestamp(first.AppendTo(id.AppendTo(dst)))
+	if d.ambiguousFromMs != 0 {
+		dst = binary.AppendUvarint(dst, uint64(d.ambiguousFromMs))
+	}
+	dst = binary.AppendUvarint(dst, uint64(d.Amount))
 	dst = codec.AppendBytes(codec.AppendBytes(dst, d.From), d.To)
 	if d.creditOrigin == nil {
 		return dst
@@ -69,7 +79,10 @@ func readDebit(reader *codec.Reader) debit {
 	id, first := outcome.ReadIdentity(reader), outcome.ReadFirst(reader)
 	decoded := debit{Digest: outcome.Digest{Identity: id, Fingerprint: first.Fingerprint}, version: first.Version, balance: first.Balance}
 	decoded.ReadTimestamp(reader)
-	decoded.canceledClosings = closingSet(first.Reason &^ hasOriginFlag)
+	decoded.canceledClosings = closingSet(first.Reason &^ (hasOriginFlag | isAmbiguousFlag))
+	if first.Reason&isAmbiguousFlag != 0 {
+		decoded.ambiguousFromMs = int64(reader.Count(maxHoldTimeMs))
+	}
 	decoded.Amount = int64(reader.Count(math.MaxInt64))
 	from := reader.Bytes()
 	to := reader.Bytes()

@@ -74,17 +74,6 @@ func (h *hold) computeExpiresAtMs(startUnixMs int64) int64 {
 	return max(startUnixMs+h.timeoutMs-h.legacyMarginMs, overdueExpiresAtMs)
 }
 
-// ComputeExpiresAtMs returns the expires_at with which a leader proposes request, a hold, at the wall time nowMs.
-// If a restore may have lost the hold, the old cluster may have returned an expires_at for it, so the time counts from its first send.
-func (s *State) ComputeExpiresAtMs(request *command.Command, nowMs int64) int64 {
-	startUnixMs := nowMs
-	firstSentMs := request.GetIdentityMs()
-	if firstSentMs > 0 && firstSentMs < s.outcomes.GetLostHorizonMs() {
-		startUnixMs = min(nowMs, firstSentMs)
-	}
-	return startUnixMs + request.Transfer.HoldTimeoutMs
-}
-
 // dateHolds gives expiresAtMs to each hold that lacks it: one from before protocol version 5, or
 // one that an earlier release's command has restored. Every timeout has started.
 // offsetMs converts the shard's clock to the present wall time, and serves where the shard has logged no earlier one.
@@ -185,8 +174,13 @@ func (s *State) RefuseLateCapture(closing *command.Command, now WallTime, isOuta
 			return true
 		}
 	}
-	if limit.measureCaptureTimeMs(now, open.deadlineMs-s.clock.logged.Ms) > 0 {
-		return false
+	firstExpiresAtMs := closing.Capture.ExpiresAtMs
+	if firstExpiresAtMs != 0 && firstExpiresAtMs < limit.expiresAtMs {
+		limit = limit.lowerTo(firstExpiresAtMs)
+	}
+	remainingMs := open.deadlineMs - s.clock.logged.Ms
+	if limit.measureCaptureTimeMs(now, remainingMs) > 0 {
+		return firstExpiresAtMs == 0 && open.refuseAmbiguousCapture(now, remainingMs, result)
 	}
 	result.SetError(command.StatusUnavailable, fmt.Sprintf("the hold's expires_at is %s, and the wall clocks of the nodes and the caller, which read up to %s, "+
 		"do not show that time to be ahead: void the hold, let it expire, or correct the clocks if they are wrong",

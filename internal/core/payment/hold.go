@@ -72,6 +72,7 @@ const (
 
 func (s *State) openHold(debited debit, legs []byte, request *command.TransferArguments, result *command.Result) {
 	opened := &hold{debit: debited, timeoutMs: request.HoldTimeoutMs, expiresAtMs: request.ExpiresAtMs, epoch: s.clock.epoch, legs: legs}
+	opened.ambiguousFromMs = request.AmbiguousFromMs
 	if request.ClockMs != 0 {
 		opened.deadlineMs = s.clock.delayStartMs(request.ClockMs) + opened.timeoutMs
 	}
@@ -170,6 +171,7 @@ func (s *State) captureHold(open *hold, request *command.Command, closing outcom
 		return
 	}
 	captured.Digest = closing
+	captured.ambiguousFromMs = 0
 	if request.Capture.Amount > 0 {
 		captured.Amount = request.Capture.Amount
 	}

@@ -96,6 +96,9 @@ const (
 // UnmarkedHoldsSection has the version below which the outcome of a hold may lack its mark, from protocol version 6 on.
 const UnmarkedHoldsSection SectionTag = 144
 
+// BackupTimeSection has a time before every write that a restore has lost, from protocol version 6 on.
+const BackupTimeSection SectionTag = 145
+
 // YieldSection takes one section, whose payload is valid until it returns. It returns false to end the iteration,
 // and so does every function that takes it.
 type YieldSection = func(tag SectionTag, payload []byte) bool

@@ -1,6 +1,7 @@
 package dataapi
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -87,6 +88,9 @@ func buildCaptureCommand(request *wqkvv1.CaptureRequest) (command.Command, error
 	capture, err := buildWrite(command.Capture, request.From, request)
 	if err == nil {
 		err = capture.SetCapturedAmounts(request.Amount, request.LegAmounts, request.GetCaptureAll())
+	}
+	if err == nil && request.ExpiresAt != nil {
+		err = cmp.Or(request.ExpiresAt.CheckValid(), capture.SetCaptureExpiry(request.ExpiresAt.AsTime()))
 	}
 	return capture, err
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -117,10 +118,13 @@ func newCaptureCommand() *cobra.Command {
 		return nil
 	})
 	capturesAll := command.Flags().Bool("all", false, "capture the whole hold")
+	var expiresAt time.Time
+	command.Flags().TimeVar(&expiresAt, "expires-at", time.Time{}, []string{time.RFC3339},
+		"the first expires_at of the hold, as an RFC 3339 `time`; a restored cluster can require it")
 	command.MarkFlagsOneRequired("amount", "leg-amounts", "all")
 	command.MarkFlagsMutuallyExclusive("amount", "leg-amounts", "all")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		request := client.CaptureRequest{From: arguments[0], LegAmounts: legAmounts, CaptureAll: *capturesAll}
+		request := client.CaptureRequest{From: arguments[0], LegAmounts: legAmounts, CaptureAll: *capturesAll, ExpiresAt: expiresAt}
 		if command.Flags().Changed("amount") {
 			request.Amount = &amount
 		}

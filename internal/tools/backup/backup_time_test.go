@@ -1,0 +1,30 @@
+package backup
+
+import (
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/core/outcome"
+)
+
+func TestBackupTimePrecedesEveryLostWrite(t *testing.T) {
+	startedAt := time.UnixMilli(1_000_000)
+	for name, test := range map[string]struct {
+		consistency             Consistency
+		inheritedMs, expectedMs int64
+	}{
+		"snapshot":                     {ConsistencySnapshot, 0, 999_000},
+		"salvage":                      {ConsistencyNone, 0, 0},
+		"backup of a restored cluster": {ConsistencySnapshot, 5000, 5000},
+	} {
+		horizons, err := outcome.DecodeHorizons(new(outcome.Horizons{BackupTimeMs: test.inheritedMs}).AppendTo(nil))
+		if err != nil {
+			t.Fatal(err)
+		}
+		verified := Backup{Manifest: &Manifest{StartedAt: startedAt, Consistency: test.consistency}, shards: []verifiedShard{{horizons: &horizons}}}
+		timeMs := verified.getBackupTimeMs(startedAt.Add(time.Hour))
+		if timeMs != test.expectedMs {
+			t.Errorf("%s: the time is %d, expected %d", name, timeMs, test.expectedMs)
+		}
+	}
+}
