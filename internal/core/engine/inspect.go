@@ -51,5 +51,8 @@ func (f *FrameInspector) DecodeMessages(frame []byte) []replica.Message {
 	return f.messages
 }
 
+// CountShardTicks returns the number of times that a replica's timers were visited.
+func (e *Engine) CountShardTicks() uint64 { return e.counters.ShardTicks }
+
 // CountStartedRequests returns the number of requests that have reached a replica.
 func (e *Engine) CountStartedRequests() uint64 { return e.counters.Reads + e.counters.Writes }

@@ -23,6 +23,9 @@ type cpuCosts struct {
 	iteration, sentFrame, receivedFrame, message, flush time.Duration
 	// request is per attempt that a node starts and per credit that it sends. A refused one costs only receivedRequest.
 	receivedRequest, request, appendedEntry, appliedEntry time.Duration
+	// The remainder is set only by addLimitCosts. answer is per result, so refusals, redirects and probes pay it too.
+	// routerFrame is per frame from a router, and routerTick per operation in flight and tick of the embedded router.
+	answer, routerFrame, shardTick, routerTick time.Duration
 }
 
 // buildCPUCosts returns the costs of a real server, with those per operation multiplied by scale. One simulated
@@ -34,6 +37,12 @@ func buildCPUCosts(scale float64) cpuCosts {
 		message: 1500 * time.Nanosecond, flush: 25 * time.Microsecond,
 		receivedRequest: scaleCost(300), request: scaleCost(1700), appendedEntry: scaleCost(1200), appliedEntry: scaleCost(1100),
 	}
+}
+
+// addLimitCosts adds the work that grows with the number of clients, shards and refusals, and not with the goodput.
+func (costs *cpuCosts) addLimitCosts(scale float64) {
+	costs.answer, costs.routerTick = time.Duration(scale*700), time.Duration(scale*20)
+	costs.routerFrame, costs.shardTick = costs.receivedFrame+costs.sentFrame, 500*time.Nanosecond
 }
 
 // cpuPool is the CPUs of one machine, which its nodes use in turn.
@@ -48,6 +57,8 @@ type cpuState struct {
 	// isIterating is true from the inputs of an iteration until remainingWork is zero.
 	isIterating   bool
 	remainingWork time.Duration
+	// otherWork was done by other goroutines since the latest iteration began, and is charged to the next.
+	otherWork time.Duration
 	// outputs run at the end of the iteration.
 	outputs []func()
 	// busyTime is the CPU time since usageReportedAt.
@@ -115,7 +126,11 @@ func (p *process) runTimeSlice() {
 	if !p.isIterating {
 		p.isIterating = true
 		p.reportUsage()
+		tickCount := p.engine.CountShardTicks()
 		p.runIteration()
+		p.chargeCPU(c.costs.shardTick, int(p.engine.CountShardTicks()-tickCount))
+		p.chargeCPU(p.otherWork, 1)
+		p.otherWork = 0
 	}
 	slice := min(p.remainingWork, timeSlice)
 	c.schedule(slice, func() {

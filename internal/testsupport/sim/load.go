@@ -23,8 +23,18 @@ const (
 	ToOneAccount   Pattern = "to-one"
 )
 
-// Patterns lists every Pattern.
-var Patterns = []Pattern{Spread, OneKey, FromOneAccount, ToOneAccount}
+// These are between random accounts. A hold is followed by its capture, and a payment has two legs.
+const (
+	SpreadTransfers Pattern = "transfers"
+	SpreadHolds     Pattern = "holds"
+	SpreadPayments  Pattern = "payments"
+)
+
+// Patterns and LimitPatterns together list every Pattern. The latter are those of RunLimit.
+var (
+	Patterns      = []Pattern{Spread, OneKey, FromOneAccount, ToOneAccount}
+	LimitPatterns = []Pattern{Spread, SpreadTransfers, SpreadHolds, SpreadPayments}
+)
 
 const (
 	accountsPerGroup = 200
@@ -42,12 +52,13 @@ type account struct {
 
 // loadGroup is a set of routers with accounts of their own.
 type loadGroup struct {
-	cluster  *cluster
-	pattern  Pattern
-	timeout  time.Duration
-	routers  []*routerHost
-	accounts []*account
-	calls    []call
+	cluster            *cluster
+	pattern            Pattern
+	timeout            time.Duration
+	routers            []*routerHost
+	accounts           []*account
+	calls              []call
+	hasIdempotencyKeys bool
 	// unknownWrites are resent after the load, so that the resends do not add to it.
 	unknownWrites []*loadOperation
 	inFlightCount int
@@ -62,6 +73,8 @@ type call struct {
 type loadOperation struct {
 	command.Command
 	target, destination *account
+	// secondDestination is that of a payment's second leg. Each leg has the amount 1.
+	secondDestination *account
 }
 
 // newLoadGroup returns once the accounts exist.
@@ -86,7 +99,11 @@ func (g *loadGroup) createAccounts(prefix string, count int) {
 
 func (g *loadGroup) buildWrite(request command.Command, target, destination *account) *loadOperation {
 	request.Key, request.RequestID = target.name, command.BuildRequestID(g.cluster.readClientClockMs(), 0, uint64(g.cluster.takeTimestamp()))
-	return &loadOperation{request, target, destination}
+	if g.hasIdempotencyKeys {
+		request.FirstSentMs = g.cluster.readClientClockMs()
+		requireNoError("set an idempotency key", request.SetIdempotencyKey(request.RequestID.String()))
+	}
+	return &loadOperation{Command: request, target: target, destination: destination}
 }
 
 func (g *loadGroup) buildAdd(target *account, delta int64) *loadOperation {
@@ -107,7 +124,46 @@ func buildGet(target *account) *loadOperation {
 	return &loadOperation{Command: command.Command{Kind: command.Get, Key: target.name}, target: target}
 }
 
+// drawPayment returns a transfer, a hold or a payment between distinct accounts.
+func (g *loadGroup) drawPayment() *loadOperation {
+	random, count := g.cluster.random, len(g.accounts)
+	sourceIndex := random.IntN(count)
+	drawPayee := func() *account { return g.accounts[(sourceIndex+1+random.IntN(count-1))%count] }
+	drawn := g.buildTransfer(g.accounts[sourceIndex], drawPayee())
+	switch g.pattern {
+	case SpreadHolds:
+		drawn.Transfer.HoldTimeoutMs = time.Hour.Milliseconds()
+	case SpreadPayments:
+		drawn.secondDestination = drawPayee()
+		requireNoError("set the legs", drawn.SetLegs([]command.Leg{
+			{From: drawn.Key, To: drawn.destination.name, Amount: 1}, {From: drawn.Key, To: drawn.secondDestination.name, Amount: 1},
+		}))
+	}
+	return drawn
+}
+
+func (o *loadOperation) isHold() bool {
+	return o.Kind == command.Transfer && o.Transfer.HoldTimeoutMs != 0
+}
+
+// applyPayment changes the expected balances after a successful Transfer or Capture. An open hold has only debited its source.
+func (o *loadOperation) applyPayment() {
+	if o.Kind == command.Transfer {
+		o.target.balance -= o.Transfer.Amount
+	}
+	switch {
+	case o.secondDestination != nil:
+		o.destination.balance++
+		o.secondDestination.balance++
+	case !o.isHold():
+		o.destination.balance += o.Transfer.Amount
+	}
+}
+
 func (g *loadGroup) drawOperation() *loadOperation {
+	if g.pattern == SpreadTransfers || g.pattern == SpreadHolds || g.pattern == SpreadPayments {
+		return g.drawPayment()
+	}
 	hot, other := g.accounts[0], pick(g.cluster.random, g.accounts[1:]...)
 	switch {
 	case g.pattern == OneKey:
@@ -133,8 +189,8 @@ func (g *loadGroup) submit(sent *loadOperation, timeout time.Duration, onResult 
 		case !result.Status.IsDefinite():
 		case result.Status != command.StatusOK || sent.Kind == command.Get && result.Version < minVersion:
 			failf("%v of %s gave %v with version %d; expected a success with at least %d", sent.Kind, target.name, result.Status, result.Version, minVersion)
-		case sent.Kind == command.Transfer:
-			target.balance, sent.destination.balance = target.balance-sent.Transfer.Amount, sent.destination.balance+sent.Transfer.Amount
+		case sent.Kind == command.Transfer || sent.Kind == command.Capture:
+			sent.applyPayment()
 		default:
 			target.balance, target.version = target.balance+sent.Add.Delta, max(target.version, result.Version)
 		}
@@ -143,8 +199,18 @@ func (g *loadGroup) submit(sent *loadOperation, timeout time.Duration, onResult 
 }
 
 func (g *loadGroup) startCall(onEnd func()) {
-	sent, startedAt := g.drawOperation(), g.cluster.now
-	g.submit(sent, g.timeout, func(result *command.Result) {
+	g.continueCall(g.drawOperation(), g.cluster.now, onEnd)
+}
+
+// continueCall gives a hold and its capture one timeout.
+func (g *loadGroup) continueCall(sent *loadOperation, startedAt time.Duration, onEnd func()) {
+	g.submit(sent, max(startedAt+g.timeout-g.cluster.now, 1), func(result *command.Result) {
+		if result.Status == command.StatusOK && sent.isHold() {
+			capture := *sent
+			capture.Kind = command.Capture
+			g.continueCall(&capture, startedAt, onEnd)
+			return
+		}
 		g.calls = append(g.calls, call{startedAt, g.cluster.now, result.Status})
 		if result.Status == command.StatusUnknown {
 			g.unknownWrites = append(g.unknownWrites, sent)

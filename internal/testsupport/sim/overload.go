@@ -30,6 +30,8 @@ type OverloadConfig struct {
 	Options   engine.Options
 	// onOverload, if set, runs at the start of the overload, to inject a fault.
 	onOverload func(*cluster)
+	// isLimitCase selects addLimitCosts, idempotency keys, history, and clients on machines of their own.
+	isLimitCase bool
 }
 
 // NewOverloadConfig returns a run on three shared CPUs, which saturates at a few thousand writes per second.
@@ -42,17 +44,25 @@ func NewOverloadConfig(pattern Pattern, multiple float64) OverloadConfig {
 
 // runCluster calls script with settled nodes and the heavy clients.
 func (config *OverloadConfig) runCluster(script func(*cluster, *loadGroup)) error {
-	if !slices.Contains(Patterns, config.Pattern) {
-		return fmt.Errorf("the pattern is %q, expected one of %v", config.Pattern, Patterns)
+	if !slices.Contains(Patterns, config.Pattern) && !slices.Contains(LimitPatterns, config.Pattern) {
+		return fmt.Errorf("the pattern is %q, expected one of %v or %v", config.Pattern, Patterns, LimitPatterns)
 	}
 	c, s := newCluster(config.Seed, nil), buildProductionScenario(7, 6, config.ShardCount)
 	s.networkLatency, s.diskLatency, s.wakeLatency = millisecond/5, millisecond/2, millisecond/5
 	s.options, s.costs, s.sharedCPUCount, s.isOracleOff = config.Options, buildCPUCosts(config.CostScale), config.SharedCPUCount, true
 	s.options.MaxIterationWeight = max(int(float64(s.options.MaxIterationWeight)/config.CostScale), 1)
+	if config.isLimitCase {
+		s.costs.addLimitCosts(config.CostScale)
+		s.settings.HistoryRetention = longHistoryRetention
+	}
 	return c.catchViolation(func() {
 		c.start(s)
 		c.runFor(time.Second)
-		script(c, c.newLoadGroup("heavy", config.Pattern, config.ClientCount, config.Timeout))
+		heavy := c.newLoadGroup("heavy", config.Pattern, config.ClientCount, config.Timeout)
+		if config.isLimitCase {
+			heavy.prepareLimitCase()
+		}
+		script(c, heavy)
 	})
 }
 

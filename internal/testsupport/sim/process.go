@@ -160,6 +160,7 @@ func (p *process) Respond(ticket engine.Ticket, result *command.Result) {
 		failf("%s answered ticket %d twice, the second time with %v", p.name, ticket, result.Status)
 	}
 	p.attempts[ticket-1] = nil
+	p.chargeCPU(p.cluster.costs.answer, 1)
 	if answered.onRespond != nil {
 		answered.onRespond(result)
 	}

@@ -65,9 +65,18 @@ func (r *routerHost) scheduleTick(delay time.Duration) {
 	sequence := r.tickSequence
 	r.schedule(delay, func() {
 		if sequence == r.tickSequence {
-			r.scheduleTick(r.core.Tick(r.readClock()))
+			delay := r.core.Tick(r.readClock())
+			r.chargeTick(delay)
+			r.scheduleTick(delay)
 		}
 	})
+}
+
+// chargeTick gives an embedded router at most a quarter of a CPU, since a real one ticks less often once it is slow.
+func (r *routerHost) chargeTick(interval time.Duration) {
+	if r.owner != nil {
+		r.owner.otherWork += min(r.cluster.costs.routerTick*time.Duration(r.core.CountInFlight()), interval/4)
+	}
 }
 
 func (r *routerHost) submit(shard quorum.ShardID, request *command.Command, timeout time.Duration, callback core.Callback) core.Handle {

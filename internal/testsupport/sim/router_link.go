@@ -99,6 +99,7 @@ func (l *routerLink) receiveRequests(frame []byte) {
 		c.schedule(c.drawDuration(pick(c.random, c.networkLatency, time.Second)), l.Close)
 		return
 	}
+	p.otherWork += c.costs.routerFrame
 	for reader := codec.NewReader(frame); reader.Len() > 0; {
 		var request command.SessionRequest
 		requireNoError("decode a request", request.Decode(&reader))

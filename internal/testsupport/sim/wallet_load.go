@@ -11,7 +11,6 @@ import (
 // Those writes are Adds too, so they never conflict.
 type walletLoad struct {
 	*loadGroup
-	hasIdempotencyKeys bool
 	// writes include the read that precedes half of them. longestCall is of one read or Add, as the timeout is.
 	reads, writes []call
 	longestCall   time.Duration
@@ -34,10 +33,6 @@ func (w *walletLoad) startOperation() {
 	recordResult := func(calls *[]call, status command.Status) { *calls = append(*calls, call{startedAt, c.now, status}) }
 	startAdd := func() {
 		add := w.buildAdd(target, 1)
-		if w.hasIdempotencyKeys {
-			add.FirstSentMs = c.readClientClockMs()
-			requireNoError("set an idempotency key", add.SetIdempotencyKey(add.RequestID.String()))
-		}
 		w.submitCall(add, func(status command.Status) {
 			recordResult(&w.writes, status)
 			if status == command.StatusUnknown {
