@@ -20,6 +20,10 @@ const (
 	pauseSeconds  = 3
 	// minCapacityShare of the capacity with two clients is the least that counts as the capacity with more.
 	minCapacityShare = 0.5
+	// maxPaymentKeyCount shortens each load and verification. Unlike compare-and-sets, payments on one key do not conflict.
+	maxPaymentKeyCount = 20_000
+	// Above manyShardsCount, the clients need longer to learn the leaders, and the nodes' timers need more CPUs.
+	manyShardsCount = 1000
 )
 
 var limitWorkloads = []struct {
@@ -76,6 +80,12 @@ func (r *run) buildLimitConfig(rate float64, seconds int) loadgen.Config {
 	// Update takes no idempotency key.
 	config.UsesIdempotencyKeys = config.HotOperation != loadgen.HotUpdate
 	config.DefersResends = true
+	if config.Workload == loadgen.Payments {
+		config.KeyCount = min(config.KeyCount, maxPaymentKeyCount)
+	}
+	if len(r.clusterMap.Shards) > manyShardsCount {
+		config.WarmUp *= 3
+	}
 	return config
 }
 
@@ -103,7 +113,7 @@ func (r *run) probeCapacity(clientCount, concurrency int, rate float64) (goodput
 	const seconds = 2
 	config := r.buildLimitConfig(rate, seconds)
 	// The capacity is a property of the cluster and the clients, so --timeout must not lower it.
-	config.Timeout, config.WarmUp = 5*time.Second, warmUp/4
+	config.Timeout, config.WarmUp = 5*time.Second, config.WarmUp/4
 	config.GeneratorCount = min(clientCount, maxGeneratorCount)
 	config.Concurrency = max(concurrency/config.GeneratorCount, 1)
 	probe, err := r.runLimitLoad(config, clientCount, func() {})

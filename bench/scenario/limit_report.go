@@ -108,7 +108,9 @@ func (l *limitRun) printVerdict(normalSeconds, minPercent float64) error {
 		worstPercent = min(worstPercent, 100*float64(l.heavy.sumOutcomes(second, second+1).completedCount)/capacity.rate)
 	}
 	refusalCount := all.refusalMicros.TotalCount() - all.lateRefusalCount
-	errorCount := all.countFailures() - refusalCount - all.timeoutCount
+	// A compare-and-set that was answered promptly and lost every race is a property of the workload.
+	conflictCount := all.otherFailures[loadgen.FailureConflictTimeout]
+	errorCount := all.countFailures() - refusalCount - all.timeoutCount - conflictCount
 	electionCount := l.countChanges(0, float64(l.lastSecond)).elections
 
 	var misses []string

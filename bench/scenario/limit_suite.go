@@ -46,7 +46,7 @@ var limitSuite = []suiteCase{
 	{"wallet", 2.5, 16, 128, "1s", "grpc"},
 	{"holds", 2.5, 4, 128, "150ms", "stream"},
 	{"transfers-pause", faultMultiple, 128, 128, "2s", "go"},
-	{"payments-kill", faultMultiple, 64, 128, "2s", "go"},
+	{"payments-kill", faultMultiple, 64, 2400, "2s", "go"},
 	{"transfers-delay", faultMultiple, 64, 2400, "2s", "go"},
 	{"wallet-delay", faultMultiple, 256, 128, "2s", "go"},
 }
@@ -57,14 +57,17 @@ func (c suiteCase) formatLabel() string {
 
 // runLimitSuite runs the cases with the given numbers, or all, each in a process with its own CPUs.
 func runLimitSuite(ctx context.Context, o *options, numbers []string) error {
-	pending := make(chan int, len(limitSuite))
-	for index := range limitSuite {
-		if len(numbers) == 0 || slices.Contains(numbers, strconv.Itoa(index+1)) {
-			pending <- index
+	var small, large []int
+	for index, listed := range limitSuite {
+		switch {
+		case len(numbers) > 0 && !slices.Contains(numbers, strconv.Itoa(index+1)):
+		case listed.shardCount > manyShardsCount:
+			large = append(large, index)
+		default:
+			small = append(small, index)
 		}
 	}
-	close(pending)
-	if len(pending) < len(numbers) || o.suiteCPUCount < 2 {
+	if len(small)+len(large) < len(numbers) || o.suiteCPUCount < 2 {
 		return fmt.Errorf("expected distinct case numbers from 1 to %d and --cpus-per-case of at least 2, got %v and %d", len(limitSuite), numbers, o.suiteCPUCount)
 	}
 	cpus, err := affinity.ListAllowedCPUs(os.Getpid())
@@ -79,16 +82,24 @@ func runLimitSuite(ctx context.Context, o *options, numbers []string) error {
 		return err
 	}
 	rows, caseErrors := make([][]string, len(limitSuite)), make([]error, len(limitSuite))
-	cpusPerCase := min(o.suiteCPUCount, len(cpus))
-	var workers sync.WaitGroup
-	for worker := range len(cpus) / cpusPerCase {
-		workers.Go(func() {
-			for index := range pending {
-				rows[index], caseErrors[index] = runSuiteCase(ctx, o, limitSuite[index], worker, cpus[worker*cpusPerCase:][:cpusPerCase])
-			}
-		})
+	runCases := func(indexes []int, cpusPerCase int) {
+		pending := make(chan int)
+		var workers sync.WaitGroup
+		for worker := range len(cpus) / cpusPerCase {
+			workers.Go(func() {
+				for index := range pending {
+					rows[index], caseErrors[index] = runSuiteCase(ctx, o, limitSuite[index], worker, cpus[worker*cpusPerCase:][:cpusPerCase])
+				}
+			})
+		}
+		for _, index := range indexes {
+			pending <- index
+		}
+		close(pending)
+		workers.Wait()
 	}
-	workers.Wait()
+	runCases(small, min(o.suiteCPUCount, len(cpus)))
+	runCases(large, min(2*o.suiteCPUCount, len(cpus)))
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 1, ' ', 0)
 	fmt.Fprintf(table, "\n#\tcase\t%s\n", limitRowHeader)
 	for index, caseRows := range rows {
@@ -109,10 +120,15 @@ func runSuiteCase(ctx context.Context, o *options, selected suiteCase, worker in
 	if o.basePort != 0 {
 		basePort = o.basePort + worker*portsPerCase
 	}
+	// The clients of an overload need more CPUs than the nodes, unless those run the timers of many shards.
+	serverCPUCount := (len(cpus) + 1) / 3
+	if selected.shardCount > manyShardsCount {
+		serverCPUCount = (len(cpus) + 1) / 2
+	}
 	child := exec.CommandContext(ctx, "taskset", "--cpu-list", strings.Join(cpus, ","), executable, "limit-"+selected.name,
 		fmt.Sprint("--multiples=", selected.multiple), fmt.Sprint("--clients=", selected.clientCount), fmt.Sprint("--shards=", selected.shardCount),
 		"--timeout="+selected.timeout, "--interface="+selected.interfaceName, "--binary="+o.binaryPath, "--data-dir="+o.directory,
-		fmt.Sprint("--server-cpu-count=", cmp.Or(o.serverCPUCount, (len(cpus)+1)/3)), fmt.Sprint("--base-port=", basePort),
+		fmt.Sprint("--server-cpu-count=", cmp.Or(o.serverCPUCount, serverCPUCount)), fmt.Sprint("--base-port=", basePort),
 		fmt.Sprint("--keys=", o.keyCount), fmt.Sprint("--nodes=", o.nodeCount), fmt.Sprint("--seconds=", o.seconds),
 		fmt.Sprint("--repeat=", o.repeatCount), fmt.Sprint("--timeline=", o.printsTimeline))
 	// The case must end its nodes.

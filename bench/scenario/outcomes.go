@@ -73,7 +73,7 @@ func (l *outcomeLog) recordOutcome(outcome loadgen.Outcome) {
 		return
 	}
 	bucket, micros := l.findBucket(outcome.Started), min(outcome.Completed-outcome.Started, time.Minute).Microseconds()
-	if outcome.IsTimedOut {
+	if outcome.IsTimedOut && outcome.Failure != loadgen.FailureConflictTimeout {
 		bucket.timeoutCount++
 	}
 	if outcome.IsTimedOut && outcome.Failure == refusalName {
