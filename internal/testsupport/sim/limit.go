@@ -39,10 +39,11 @@ type LimitConfig struct {
 	Fault LimitFault
 }
 
-// NewLimitConfig returns a case with 64 clients and 128 shards.
+// NewLimitConfig returns a case with 64 clients and 128 shards. Windows and probes are counts per client and shard that
+// do not shrink with CostScale, so a higher one also acts like more clients. At 2.5, transfers cost as much as real ones.
 func NewLimitConfig(pattern Pattern, multiple float64) LimitConfig {
 	config := NewOverloadConfig(pattern, multiple)
-	config.CostScale, config.ShardCount, config.ClientCount, config.isLimitCase = 10, 128, 64, true
+	config.CostScale, config.ShardCount, config.ClientCount, config.isLimitCase = 5, 128, 64, true
 	config.After = 3 * time.Second
 	return LimitConfig{OverloadConfig: config}
 }

@@ -148,14 +148,17 @@ func (o *loadOperation) isHold() bool {
 
 // applyPayment changes the expected balances after a successful Transfer or Capture. An open hold has only debited its source.
 func (o *loadOperation) applyPayment() {
-	if o.Kind == command.Transfer {
-		o.target.balance -= o.Transfer.Amount
-	}
 	switch {
 	case o.secondDestination != nil:
+		o.target.balance -= 2
 		o.destination.balance++
 		o.secondDestination.balance++
-	case !o.isHold():
+	case o.isHold():
+		o.target.balance -= o.Transfer.Amount
+	case o.Kind == command.Capture:
+		o.destination.balance += o.Transfer.Amount
+	default:
+		o.target.balance -= o.Transfer.Amount
 		o.destination.balance += o.Transfer.Amount
 	}
 }
