@@ -86,6 +86,8 @@ type attempt struct {
 	onRespond func(*command.Result)
 	// isRouteProbe marks a router's search for a replica. No caller gets its rows, so the oracle does not check them.
 	isRouteProbe bool
+	// timeout is the caller's remaining time when the attempt was sent, or 0.
+	timeout time.Duration
 }
 
 func (c *cluster) takeTimestamp() int64 {

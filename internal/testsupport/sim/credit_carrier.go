@@ -181,7 +181,7 @@ func (k *creditCarrier) receiveRequests(from quorum.NodeID, payload []byte) erro
 			return err
 		}
 		c.nodeRequestCount++
-		sent := c.findRoutedOperation(request.Body)
+		sent := c.findRoutedOperation(request.Shard, request.Body)
 		if sent.key.shard.id != request.Shard {
 			failf("%s receives a credit for shard %d whose key is in shard %d", p.name, request.Shard, sent.key.shard.id)
 		}

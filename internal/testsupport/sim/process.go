@@ -146,8 +146,12 @@ func (p *process) readAttempts() {
 		if p.refuseNewerCommand(engine.Ticket(len(p.attempts)), body) {
 			return true
 		}
+		var deadline time.Duration
+		if submitted.timeout != 0 {
+			deadline = p.readClock().Monotonic + submitted.timeout
+		}
 		p.engine.Submit(engine.Request{
-			Ticket: engine.Ticket(len(p.attempts)), Client: submitted.client, Shard: request.key.shard.id, KeyHash: request.key.hash, Body: body,
+			Ticket: engine.Ticket(len(p.attempts)), Client: submitted.client, Shard: request.key.shard.id, KeyHash: request.key.hash, Deadline: deadline, Body: body,
 		})
 		return true
 	})

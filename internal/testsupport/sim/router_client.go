@@ -11,6 +11,7 @@ import (
 
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/engine"
+	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/router/core"
 )
 
@@ -105,7 +106,7 @@ func (o *operation) checkNeverApplied() {
 }
 
 // findRoutedOperation returns the operation of a request that reached a node. Reads have no identity, so each attempt is a new one.
-func (c *cluster) findRoutedOperation(body []byte) *operation {
+func (c *cluster) findRoutedOperation(shard quorum.ShardID, body []byte) *operation {
 	if write := c.routedWrites[string(body)]; write != nil {
 		return write
 	}
@@ -113,7 +114,11 @@ func (c *cluster) findRoutedOperation(body []byte) *operation {
 	requireNoError("decode a routed command", request.Decode(body))
 	if c.isOracleOff {
 		hash := command.HashKey(request.Key)
-		return &operation{key: &key{hash: hash, shard: c.shards[c.clusterMap.FindShard(hash)]}, command: request, body: body}
+		// The key of a step need not be in its destination.
+		if !request.Kind.IsPaymentStep() {
+			shard = c.clusterMap.FindShard(hash)
+		}
+		return &operation{key: &key{hash: hash, shard: c.shards[shard]}, command: request, body: body}
 	}
 	if !request.Kind.IsRead() {
 		failf("a router sent %v %v, which no client submitted", request.Kind, request.RequestID)

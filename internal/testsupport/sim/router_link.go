@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -118,14 +119,15 @@ func (l *routerLink) receiveRequests(frame []byte) {
 			p.submit(&attempt{operation: probe, client: l.router.id, onAnswer: respond, isRouteProbe: true})
 			continue
 		}
-		sent := c.findRoutedOperation(request.Body)
+		sent := c.findRoutedOperation(request.Shard, request.Body)
 		if c.trace != nil {
 			respond = l.traceRequest(&request, sent, respond)
 		}
+		timeout := time.Duration(request.TimeoutMs) * millisecond
 		if request.Flags&command.SessionRelay != 0 {
-			p.post(func() { p.relay(sent, respond) })
+			p.post(func() { p.relay(sent, timeout, respond) })
 		} else {
-			p.submit(&attempt{operation: sent, client: l.router.id, onAnswer: respond})
+			p.submit(&attempt{operation: sent, client: l.router.id, onAnswer: respond, timeout: timeout})
 		}
 	}
 }
@@ -138,9 +140,9 @@ func (p *process) buildPingResult() *command.Result {
 }
 
 // relay passes a write to the embedded router of p.
-func (p *process) relay(sent *operation, respond core.Callback) {
+func (p *process) relay(sent *operation, timeout time.Duration, respond core.Callback) {
 	p.cluster.count("router: write relayed")
-	p.getEmbeddedRouter().submit(sent.key.shard.id, &sent.command, relayTimeout, respond)
+	p.getEmbeddedRouter().submit(sent.key.shard.id, &sent.command, min(cmp.Or(timeout, relayTimeout), relayTimeout), respond)
 }
 
 func (p *process) getEmbeddedRouter() *routerHost {
