@@ -85,7 +85,7 @@ func RunLimit(config LimitConfig) (report LimitReport, err error) {
 			heavy.startOpenLoop(multiple*config.Saturation, duration)
 			return watcher.runFor(duration)
 		}
-		runPhase(otherMultiple, normalInterval) // opens the connections
+		runPhase(otherMultiple/4, 2*normalInterval) // opens the connections
 		report.Before = runPhase(otherMultiple, config.Before)
 		origin := c.now
 		c.nodes[faultyNodeIndex].injectLimitFault(config.Fault, config.Duration)
