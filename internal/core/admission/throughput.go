@@ -32,3 +32,8 @@ func (t *Throughput) AddCompletion(weight int, now time.Duration) {
 func (t *Throughput) GetWeight(duration time.Duration) int {
 	return int(time.Duration(max(t.peakWeight, t.currentWeight, minIntervalWeight)) * duration / Interval)
 }
+
+// GetMeasuredWeight is GetWeight without the allowance for bursts, which the queues of many routers would add up to seconds of work.
+func (t *Throughput) GetMeasuredWeight(duration time.Duration) int {
+	return int(time.Duration(max(t.peakWeight, t.currentWeight)) * duration / Interval)
+}

@@ -48,6 +48,14 @@ func (w *Window) HasPermit(now time.Duration) bool {
 	return w.permitCount < cmp.Or(w.size, maxWindowSize)
 }
 
+// NoteStall reports that the shard is silent for another reason than its queue, so that the window starts to double.
+func (w *Window) NoteStall(now time.Duration) {
+	if w.isCongested {
+		w.isCongested = false
+		w.doubleAt = now
+	}
+}
+
 func (w *Window) setSize(size int) {
 	if w.size = max(size, minWindowSize); size >= maxWindowSize {
 		w.size = 0

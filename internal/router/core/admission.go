@@ -34,7 +34,7 @@ const (
 	laneTurn
 	// laneLate has the operations that have outlived a permit and may wait for another shard, such as transfers to a stopped one.
 	laneLate
-	// laneSlow has the other operations that have outlived a permit.
+	// laneSlow has the other operations that have outlived a permit, or are likely to.
 	laneSlow
 	laneCount
 )
@@ -45,6 +45,8 @@ func selectLane(request *command.Command) laneID {
 		return laneCredit
 	case request.Kind == command.Turn && request.Turn.Step == command.TurnWait:
 		return laneTurn
+	case request.Kind == command.ReadFeed || request.Kind == command.ListChanges:
+		return laneSlow // a node may defer a page until it has spare CPU time
 	}
 	return laneOrdinary
 }
@@ -70,6 +72,8 @@ type routeAdmission struct {
 	lanes [laneCount]lane
 	// isBacklogged is true while the route is in partition.backloggedRoutes.
 	isBacklogged bool
+	// isReady is true while the route is in partition.readyRoutes.
+	isReady bool
 	// weight is the sum of the weights of the unfinished operations.
 	weight                      int
 	readProgress, writeProgress progress
@@ -150,20 +154,28 @@ func (r *route) mustQueue(id laneID, now time.Duration) bool {
 	return !r.lanes[id].queue.IsEmpty() || !r.hasPermit(id, now)
 }
 
-// getQueueLimit returns the weight that may wait. Refusing the excess on arrival tells its caller at once.
-func (l *lane) getQueueLimit(now time.Duration) int {
-	if now-l.refusedAt < admission.BurstDelay {
-		return l.throughput.GetWeight(admission.OverloadDelay)
+func (l *lane) getQueueLimit(timeout, now time.Duration) int {
+	return computeQueueLimit(&l.throughput, isOverloaded(l.refusedAt, now), timeout)
+}
+
+// refuseQueuedOperation ends op, which has waited until its queuedUntil.
+func (p *partition) refuseQueuedOperation(op *operation, now time.Duration) {
+	message := queueFullMessage
+	if op.waitsForNode {
+		op.node.admission.noteExpiry(now)
+		message = nodeQueueFullMessage
+	} else {
+		op.getLane().refusedAt = now
 	}
-	return l.throughput.GetWeight(admission.BurstDelay)
+	p.fail(op, command.StatusExhausted, command.RefusalQueueFull, message)
 }
 
 // admit reserves weight for a new operation on shardRoute, or returns the cause of its refusal.
-func (r *Core) admit(shardRoute *route, id laneID, flow admission.FlowID, mayOverfillQueue bool, weight int, now time.Duration) command.Refusal {
+func (r *Core) admit(shardRoute *route, id laneID, flow admission.FlowID, mayOverfillQueue bool, weight int, timeout, now time.Duration) command.Refusal {
 	ownWeight := shardRoute.weight
 	if shardRoute.mustQueue(id, now) {
 		l := &shardRoute.lanes[id]
-		if !mayOverfillQueue && !l.queue.HasShare(flow, l.getQueueLimit(now)) {
+		if !mayOverfillQueue && !l.queue.HasShare(flow, l.getQueueLimit(timeout, now)) {
 			l.refusedAt = now
 			return command.RefusalQueueFull
 		}
@@ -193,9 +205,9 @@ func (p *partition) acquirePermit(op *operation, now time.Duration) bool {
 	case !shardRoute.mustQueue(op.laneID, now):
 		op.takePermit(now)
 	default:
-		// An operation that starts just before its deadline costs the shard as much as one that finishes.
-		// An uncertain write has cost it already, and can no longer be refused.
-		if op.queuedUntil = now + (op.deadline-now)/2; op.isUncertain && !op.isRead {
+		op.queuedUntil = op.computeQueueDeadline(op.isNewWork && isOverloaded(op.getLane().refusedAt, now), now)
+		// An uncertain write has cost the shard already, and can no longer be refused.
+		if op.isUncertain && !op.isRead {
 			op.queuedUntil = op.deadline
 		}
 		op.getLane().queue.Push(op.flow, p.buildAttemptID(op, 0), op.weight, now)
@@ -215,23 +227,33 @@ func (op *operation) takePermit(now time.Duration) {
 	op.getLane().window.AcquirePermit()
 }
 
-func (op *operation) releasePermit() {
-	if op.permitExpiresAt != 0 {
-		op.permitExpiresAt = 0
-		op.getLane().window.ReleasePermit()
+func (p *partition) releasePermit(op *operation) {
+	if op.permitExpiresAt == 0 {
+		return
+	}
+	op.permitExpiresAt = 0
+	op.getLane().window.ReleasePermit()
+	op.releaseNodePermit()
+	if op.route.isBacklogged && !op.route.isReady {
+		op.route.isReady = true
+		p.readyRoutes = append(p.readyRoutes, op.route)
 	}
 }
 
 // releaseUnusedPermit frees the permit of an operation that is in no node's queue.
-func (op *operation) releaseUnusedPermit(now time.Duration) {
+func (p *partition) releaseUnusedPermit(op *operation, now time.Duration) {
 	switch {
-	case op.permitExpiresAt == 0:
+	case op.permitExpiresAt == 0 || op.waitsForNode:
 	// An operation with a final status only waits for a former leader, which may be silent until the deadline.
 	case op.hasFinalStatus, op.getProgress().isInOutage(now) && !op.isAnswerExpected():
-		op.releasePermit()
+		p.releasePermit(op)
 	case now >= op.permitExpiresAt:
-		op.releasePermit()
+		p.releasePermit(op)
 		op.getLane().throughput.AddCompletion(op.weight, now)
+		// No node queues a read for so long without answering others, so the shard waits for a quorum.
+		if op.isRead && op.getProgress().isInOutage(now) {
+			op.getLane().window.NoteStall(now)
+		}
 		op.laneID = selectLateLane(op)
 	}
 }
@@ -247,7 +269,7 @@ func (p *partition) startQueuedOperations(shardRoute *route, now time.Duration) 
 		for !l.queue.IsEmpty() && shardRoute.hasPermit(index, now) {
 			id, isCongested := l.queue.Pop(now)
 			if op := p.findOperation(id); op != nil {
-				op.queuedUntil, op.isCongested = 0, isCongested
+				op.queuedUntil, op.dequeuedAt, op.isCongested = 0, now, isCongested
 				op.takePermit(now)
 				p.advance(op, now)
 			}
@@ -259,6 +281,17 @@ func (p *partition) startQueuedOperations(shardRoute *route, now time.Duration) 
 
 // advanceBackloggedRoutes uses the permits that timeouts and aborts have freed, and those of windows that have grown.
 func (p *partition) advanceBackloggedRoutes(now time.Duration) {
+	for len(p.readyRoutes) > 0 {
+		last := len(p.readyRoutes) - 1
+		shardRoute := p.readyRoutes[last]
+		p.readyRoutes = p.readyRoutes[:last]
+		shardRoute.isReady = false
+		p.startQueuedOperations(shardRoute, now)
+	}
+	if now < p.backlogCheckAt {
+		return
+	}
+	p.backlogCheckAt = now + backlogCheckInterval
 	p.backloggedRoutes = slices.DeleteFunc(p.backloggedRoutes, func(shardRoute *route) bool {
 		shardRoute.isBacklogged = p.startQueuedOperations(shardRoute, now)
 		return !shardRoute.isBacklogged

@@ -142,14 +142,22 @@ func TestRefusedResendOfAnUnknownWriteStaysUnknown(t *testing.T) {
 }
 
 func TestQueuedOperationIsRefusedAtHalfOfItsTimeout(t *testing.T) {
-	f := startOverload(t)
-	f.runFor(5 * time.Millisecond)
+	f := fillSmallestWindow(t, buildTransfer, 2)
 	result := f.submitRequest(buildAdd(), Options{Timeout: 100 * time.Millisecond})
 	if f.runFor(40 * time.Millisecond); *result != nil {
 		t.Fatalf("the result is %+v; expected the operation to wait", *result)
 	}
 	f.runFor(15 * time.Millisecond)
 	f.expectResult(result, command.StatusExhausted, command.RefusalQueueFull)
+}
+
+func TestOverloadedQueueRefusesAShortTimeoutAtOnce(t *testing.T) {
+	f := startOverload(t)
+	f.runFor(5 * time.Millisecond)
+	f.expectResult(f.submitRequest(buildAdd(), Options{Timeout: 100 * time.Millisecond}), command.StatusExhausted, command.RefusalQueueFull)
+	if result := f.submitRequest(buildAdd(), Options{Timeout: 5 * time.Second}); *result != nil {
+		t.Fatalf("the result is %+v; expected an operation with a long timeout to wait", *result)
+	}
 }
 
 func TestRefusalOfAFullQueueIsResentAndShrinksTheWindow(t *testing.T) {
@@ -159,7 +167,7 @@ func TestRefusalOfAFullQueueIsResentAndShrinksTheWindow(t *testing.T) {
 		result := f.submitRequest(buildAdd(), Options{Timeout: time.Second})
 		f.runFor(stepDuration)
 		f.links[0].answer = answerWith(command.Result{})
-		if f.runFor(5 * time.Millisecond); isCongestion {
+		if f.runFor(minOverloadBackoff + 5*time.Millisecond); isCongestion {
 			f.expectResult(result, command.StatusOK, command.RefusalNone)
 		} else {
 			f.expectResult(result, command.StatusExhausted, refusal)

@@ -149,6 +149,7 @@ func (c *Connection) NoteClosed(now time.Duration) {
 	for index := range s.core.partitions {
 		s.core.partitions[index].dropAttempts(c, now)
 	}
+	s.startQueuedOperations(now)
 	if now-c.openedAt > maxDialBackoff {
 		s.dialBackoff = 0
 	}

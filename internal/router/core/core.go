@@ -12,6 +12,7 @@ package core
 
 import (
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -55,7 +56,9 @@ type Core struct {
 	limitMessage string
 
 	partitions [partitionCount]partition
-	inFlight   atomic.Int64 // sum of the weights of unfinished operations
+	// activePartitions has a bit for each partition that needs ticks. It changes under that partition's mutex.
+	activePartitions atomic.Uint64
+	inFlight         atomic.Int64 // sum of the weights of unfinished operations
 	// turnWaiterCount counts those of them that a leader has queued. They need no frequent tick.
 	turnWaiterCount   atomic.Int64
 	areTicksSuspended atomic.Bool
@@ -91,10 +94,16 @@ func New(config Config, host Host) *Core {
 
 // Tick drives every timeout, and returns the delay until the next call. Calls must not overlap.
 func (r *Core) Tick(now time.Duration) time.Duration {
+	delay := r.runTick(now)
+	r.monitor.nextTickAt = now + delay
+	return delay
+}
+
+func (r *Core) runTick(now time.Duration) time.Duration {
 	r.monitor.checkConnections(r, now)
 	operationCount := 0
-	for index := range r.partitions {
-		submitted := r.partitions[index].advanceDue(now)
+	for mask := r.activePartitions.Load(); mask != 0; mask &= mask - 1 {
+		submitted := r.partitions[bits.TrailingZeros64(mask)].advanceDue(now)
 		r.monitor.reads.count += submitted.readCount
 		operationCount += submitted.operationCount
 	}

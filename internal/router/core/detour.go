@@ -20,6 +20,8 @@ type routeDetour struct {
 	rotation int
 	// answeredAt is the time of the latest definite answer through a relay.
 	changedAt, answeredAt time.Duration
+	// reachedAt is the latest time at which the destination was reachable directly, and only busy.
+	reachedAt time.Duration
 	// nextSendAt paces the relayed attempts during an outage.
 	nextSendAt time.Duration
 }
@@ -35,8 +37,8 @@ func (r *route) isCutOff(now time.Duration) bool {
 
 func (op *operation) needsDetour(now time.Duration) bool {
 	r := op.route
-	return op.canRelay && op.creditSource != 0 &&
-		(now-op.getProgress().waitingSince > relayDelay || now-r.detour.answeredAt < relayDelay || r.leader.unreachableSince.Load() != 0 && r.isCutOff(now))
+	return op.canRelay && op.creditSource != 0 && !op.waitsForBusyNode(now) &&
+		(now-max(op.getProgress().waitingSince, r.detour.reachedAt) > relayDelay || now-r.detour.answeredAt < relayDelay || r.leader.unreachableSince.Load() != 0 && r.isCutOff(now))
 }
 
 // addDetour starts a detour if one is due, and returns the next wake time, given that of the direct attempts.

@@ -63,11 +63,15 @@ func (f *fixture) ResumeTicks()               { f.nextTickAt = f.now }
 func newFixture(t *testing.T) *fixture { return newFixtureWithNodes(t, 6) }
 
 func newFixtureWithNodes(t *testing.T, nodeCount int) *fixture {
+	return newFixtureWithShards(t, nodeCount, 1)
+}
+
+func newFixtureWithShards(t *testing.T, nodeCount, shardCount int) *fixture {
 	nodes := make([]placement.Node, nodeCount)
 	for index := range nodes {
 		nodes[index] = placement.Node{Name: fmt.Sprintf("n%d", index), Address: fmt.Sprintf("n%d:1", index)}
 	}
-	clusterMap, err := placement.NewMap(placement.Config{ClusterID: 1, ClusterName: "test", ShardCount: 1}, nodes)
+	clusterMap, err := placement.NewMap(placement.Config{ClusterID: 1, ClusterName: "test", ShardCount: shardCount}, nodes)
 	if err != nil {
 		t.Fatal(err)
 	}

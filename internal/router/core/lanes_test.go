@@ -98,7 +98,7 @@ func TestFinalRefusalsCountAsThroughput(t *testing.T) {
 		f.links[0].answer = answerWith(command.Result{Status: command.StatusUnavailable, Refusal: refusal, Message: "stopped"})
 		totals := f.offerLoad(1, time.Second)
 		ordinary := &f.core.partitions[testShard].getRoute(f.clusterMap, testShard).lanes[laneOrdinary]
-		if limit := ordinary.getQueueLimit(f.now); limit < 1000 {
+		if limit := ordinary.getQueueLimit(time.Second, f.now); limit < 1000 {
 			t.Errorf("%v: the queue limit is %d after 10000 refusals/s with results %v; expected at least 1000", refusal, limit, totals.counts)
 		}
 		// The leader slows to a tenth of that rate, and its marks close the window.

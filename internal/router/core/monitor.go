@@ -10,6 +10,7 @@ type connectionMonitor struct {
 	connections    []*Connection
 	latencies      []time.Duration
 	nextBaselineAt time.Duration
+	nextTickAt     time.Duration
 	reads          rateMeter
 	pingIndex      int
 }
@@ -27,7 +28,11 @@ func (m *connectionMonitor) checkConnections(r *Core, now time.Duration) {
 		m.nextBaselineAt = now + baselineInterval
 		r.baseline.Store(m.computeBaseline())
 	}
+	lateness := now - m.nextTickAt
 	for _, conn := range m.connections {
+		if lateness > maxTickLateness {
+			conn.excuseSilence(lateness, now)
+		}
 		if conn.isUsed.Load() {
 			conn.isUsed.Store(false)
 			conn.lastUsedAt = now
@@ -38,6 +43,7 @@ func (m *connectionMonitor) checkConnections(r *Core, now time.Duration) {
 			continue
 		}
 		conn.updateHealth(now, silence, r.baseline.Load())
+		conn.session.startQueuedOperations(now)
 	}
 }
 

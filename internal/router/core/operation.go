@@ -11,6 +11,7 @@ import (
 	"math/bits"
 	"time"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -58,6 +59,10 @@ type operationState struct {
 	weight    int
 	// queuedUntil is zero unless the operation waits for a permit. isCongested means that it has waited for long.
 	queuedUntil time.Duration
+	// dequeuedAt is the end of the latest such wait, which says nothing about the shard.
+	dequeuedAt time.Duration
+	isNewWork  bool
+	nodePermit
 	isCongested bool
 	laneID      laneID
 	// permitExpiresAt is zero without a permit.
@@ -83,6 +88,8 @@ type operationState struct {
 	redirectTarget *Session      // for a read: the replica that is ahead, or that may have its files
 	unreadableAt   []*Session    // for a read: the replicas that lack a file which it needs
 	retryAt        time.Duration // end of the backoff
+	// isBackingOff means that the latest refusal was for overload, so that no other replica need be asked before retryAt.
+	isBackingOff   bool
 	slowestRefusal time.Duration // longest time that a node took to refuse
 	finalStatus    command.Status
 	hasFinalStatus bool            // finalStatus ends the call once no attempt is in flight
@@ -126,6 +133,7 @@ func (op *operation) removeAttempt(index int) { op.attemptMask &^= 1 << index }
 func (p *partition) noteRefusal(op *operation, source *Session, now, base, limit time.Duration) {
 	op.refusalCount++
 	op.refusedBy = source
+	op.isBackingOff = false
 	if op.refusalCount > immediateRetryCount {
 		backoff := min(base<<min(op.refusalCount-immediateRetryCount, 16), limit)
 		op.retryAt = now + drawBackoff(&p.random, backoff)
@@ -145,6 +153,9 @@ func (p *partition) send(op *operation, conn *Connection, role attemptRole, now 
 	request := command.SessionRequest{ID: uint64(p.buildAttemptID(op, index)), Shard: op.route.shard, Body: op.body}
 	if role.isRelayed() {
 		request.Flags = command.SessionRelay
+	}
+	if op.route.clusterMap.Supports(protocol.Version6) {
+		request.TimeoutMs = command.ToTimeoutMs(max(op.deadline, p.findLatestSharerDeadline(op)) - now)
 	}
 	if !conn.enqueue(&request) {
 		return false
@@ -174,6 +185,10 @@ func (p *partition) advance(op *operation, now time.Duration) {
 	if now > op.startedAt {
 		p.getRoute(p.core.host.GetMap(), op.route.shard) // the dials of op may have caused a refresh
 	}
+	if op.waitsForNode && op.node != op.route.leader {
+		op.leaveNodeQueue(now)
+		op.node = nil
+	}
 	isSearching := op.needsSearch(now)
 	if isSearching {
 		p.core.advanceSearch(op, now)
@@ -183,16 +198,17 @@ func (p *partition) advance(op *operation, now time.Duration) {
 		p.fail(op, op.finalStatus, op.refusal, op.message)
 		return
 	case now >= op.deadline:
+		op.noteTimeout(now)
 		p.expire(op, "deadline exceeded")
 		return
 	case op.isSharer:
-		p.active[op.activeIndex].wakeAt = op.deadline
+		p.setWakeTime(op, op.deadline)
 		return
 	case op.hasFinalStatus: // an attempt in flight may still succeed
 	case op.queuedUntil != 0 && now >= op.queuedUntil:
-		p.fail(op, command.StatusExhausted, command.RefusalQueueFull, queueFullMessage)
+		p.refuseQueuedOperation(op, now)
 		return
-	case !p.acquirePermit(op, now):
+	case !p.acquirePermit(op, now) || !p.acquireNodePermit(op, now):
 		wakeAt = op.queuedUntil
 	case op.isRead:
 		wakeAt = p.addDetour(op, now, p.advanceRead(op, now))
@@ -209,8 +225,8 @@ func (p *partition) advance(op *operation, now time.Duration) {
 	if isSearching {
 		wakeAt = min(wakeAt, now+searchStepInterval)
 	}
-	op.releaseUnusedPermit(now)
-	p.active[op.activeIndex].wakeAt = min(wakeAt, cmp.Or(op.permitExpiresAt, op.deadline), op.countLateRead(now), op.deadline)
+	p.releaseUnusedPermit(op, now)
+	p.setWakeTime(op, min(wakeAt, cmp.Or(op.permitExpiresAt, op.deadline), op.countLateRead(now), op.deadline))
 }
 
 // expire ends op for a reason of the caller's side, with the best available explanation.

@@ -51,6 +51,7 @@ type partition struct {
 	random             rand.PCG
 	index              uint64
 	isClosed           bool
+	isActive           bool // mirrors the bit in Core.activePartitions
 	hedgeTokens        int
 	answerCount        uint64
 	submitted          submitCounts // since the latest tick
@@ -62,19 +63,18 @@ type partition struct {
 	trimmedGenerations []uint32 // of the slots after slots, last first
 	peakActiveCount    int      // since the latest trimSlots
 	trimAt             time.Duration
-	active             []timerEntry // dense, so that a tick scans it in microseconds
-	backloggedRoutes   []*route     // those whose queue may be nonempty
-	completions        []completion // reported by unlockAndComplete
-	_                  [64]byte     // keeps neighboring mutexes on separate cache lines
+	active             []timerEntry    // dense, so that a tick scans it in microseconds
+	blockWakeTimes     []time.Duration // see timerBlockSize
+	backloggedRoutes   []*route        // those whose queue may be nonempty
+	// readyRoutes have had a permit released since the latest tick. The other backloggedRoutes are visited at backlogCheckAt.
+	readyRoutes    []*route
+	backlogCheckAt time.Duration
+	completions    []completion // reported by unlockAndComplete
+	_              [64]byte     // keeps neighboring mutexes on separate cache lines
 }
 
 // submitCounts has the operations, and those of them that are reads which may choose their replica.
 type submitCounts struct{ operationCount, readCount int }
-
-type timerEntry struct {
-	wakeAt time.Duration
-	op     *operation
-}
 
 type completion struct {
 	callback Callback
@@ -108,6 +108,10 @@ func (p *partition) allocateOperation() *operation {
 		}
 		p.slots = append(p.slots, op)
 	}
+	if !p.isActive {
+		p.isActive = true
+		p.core.activePartitions.Or(1 << p.index)
+	}
 	op.activeIndex = len(p.active)
 	p.active = append(p.active, timerEntry{op: op})
 	p.peakActiveCount = max(p.peakActiveCount, len(p.active))
@@ -118,8 +122,9 @@ func (p *partition) allocateOperation() *operation {
 func (p *partition) releaseOperation(op *operation) Callback {
 	last := len(p.active) - 1
 	if op.activeIndex != last {
-		p.active[op.activeIndex] = p.active[last]
-		p.active[last].op.activeIndex = op.activeIndex
+		moved := p.active[last]
+		moved.op.activeIndex = op.activeIndex
+		p.setWakeTime(moved.op, moved.wakeAt)
 	}
 	p.active = p.active[:last]
 	if op.waitsForTurn {
@@ -128,7 +133,7 @@ func (p *partition) releaseOperation(op *operation) Callback {
 	if op.lateKey != nil {
 		op.uncountLateRead()
 	}
-	op.releasePermit()
+	p.releasePermit(op)
 	op.getProgress().unfinishedCount--
 	op.route.weight -= op.weight
 	p.core.inFlight.Add(int64(-op.weight))
@@ -186,19 +191,18 @@ func (p *partition) unlockAndComplete() {
 }
 
 // advanceDue advances the operations whose wake time has passed, and returns the number of new reads.
-// Like every loop over p.active it runs backward, because a release moves the last entry.
 func (p *partition) advanceDue(now time.Duration) (submitted submitCounts) {
 	p.mutex.Lock()
 	submitted, p.submitted = p.submitted, submitCounts{}
-	for index := len(p.active) - 1; index >= 0; index-- {
-		if entry := p.active[index]; entry.wakeAt <= now {
-			p.advance(entry.op, now)
-		}
-	}
+	p.advanceDueOperations(now)
 	p.advanceBackloggedRoutes(now)
 	if now >= p.trimAt {
 		p.trimAt = now + trimInterval
 		p.trimSlots()
+	}
+	if len(p.active) == 0 && len(p.backloggedRoutes) == 0 && len(p.slots) <= 2*minRetainedSlots {
+		p.isActive = false
+		p.core.activePartitions.And(^uint64(1 << p.index))
 	}
 	p.unlockAndComplete()
 	return submitted

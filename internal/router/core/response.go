@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,7 +30,11 @@ func (s *latencySample) add(isRead bool, elapsed time.Duration) {
 
 // isCongested reports whether result asks the router to send less.
 func isCongested(result *command.Result) bool {
-	return result.IsCongested || result.Refusal == command.RefusalQueueFull || result.Refusal == command.RefusalOverload
+	return result.IsCongested || isOverloadRefusal(result)
+}
+
+func isOverloadRefusal(result *command.Result) bool {
+	return result.Refusal == command.RefusalQueueFull || result.Refusal == command.RefusalOverload
 }
 
 // CountAnswers returns how many attempts the nodes have answered with a result or with their overload.
@@ -50,6 +55,7 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 	op := p.findOperation(id)
 	if op == nil || op.findAttempt(conn) != int(id.getIndex()) {
 		p.mutex.Unlock()
+		conn.session.admission.noteLateResult(result, now)
 		return
 	}
 	prefetch.Slice(op.body[:min(len(op.body), 1)]) // the callback's next operation overwrites it
@@ -57,7 +63,11 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 	answered := op.attempts[id.getIndex()]
 	op.removeAttempt(int(id.getIndex()))
 	shardRoute := op.route
+	previousLeader := shardRoute.leader
 	hasNewLeader := r.applyHints(op, &answered, result, now)
+	if hasNewLeader {
+		previousLeader.discoveries.refill(now)
+	}
 	if !op.isRead && result.Status == command.StatusRedirect && result.Leader == shardRoute.leader.id {
 		shardRoute.leaderConfirmedBy = conn.session
 	}
@@ -66,6 +76,12 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 	if answered.role != roleDiscovery {
 		shardRoute.lanes[answered.laneID].window.NoteResult(isCongested(result), answered.windowPosition, now)
 	}
+	// A redirect or a relay says nothing about the leader's queue.
+	node := op.node
+	if answered.role == rolePrimary && op.weight == 1 {
+		cmp.Or(node, conn.session).admission.noteResult(result, answered.sentAt, now)
+	}
+	op.noteSignOfLife(&answered, result, now)
 
 	if result.Status.IsDefinite() || result.Status == command.StatusExhausted {
 		p.answerCount++
@@ -110,9 +126,38 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 	}
 	p.startQueuedOperations(shardRoute, now)
 	p.unlockAndComplete()
+	if node != nil {
+		node.startQueuedOperations(now)
+	}
 	if callback != nil {
 		callback(result)
 	}
+}
+
+// noteSignOfLife postpones the search and the detour of a shard that is only busy: it refuses for overload, or a follower names the leader that has op.
+func (op *operation) noteSignOfLife(answered *attempt, result *command.Result, now time.Duration) {
+	if result.Status.IsDefinite() || answered.role.isRelayed() {
+		return
+	}
+	shardRoute := op.route
+	leader := shardRoute.leader.conn.Load()
+	isConfirmed := result.Status == command.StatusRedirect && result.Leader == shardRoute.leader.id && leader != nil && op.findAttempt(leader) >= 0
+	if isOverloadRefusal(result) || isConfirmed {
+		shardRoute.search.answeredAt = now
+	}
+	if isOverloadRefusal(result) || isConfirmed && leader.getHealth() != unresponsive {
+		shardRoute.detour.reachedAt = now
+	}
+}
+
+// waitsForBusyNode reports that op has an attempt on a busy node, or waits to retry after its refusal.
+func (op *operation) waitsForBusyNode(now time.Duration) bool {
+	for pending := range op.iterateAttempts {
+		if !pending.role.isRelayed() && pending.conn.isBusy(now) {
+			return true
+		}
+	}
+	return op.isBackingOff && now < op.retryAt
 }
 
 // recordFailure updates the retry state of op from an attempt that gave no answer.
@@ -156,8 +201,9 @@ func (p *partition) recordFailure(op *operation, answered *attempt, result *comm
 		// An overloaded follower or hedge target says nothing about the attempt that matters. The operation returns to
 		// the queue if that alone should decide on a refusal, or if the alternative is to report unknown.
 		if answered.role != roleDiscovery && op.attemptMask == 0 {
-			op.releasePermit()
-			canWait := result.Refusal == command.RefusalQueueFull && now-op.startedAt < op.deadline-now
+			p.releasePermit(op)
+			canWait := result.Refusal == command.RefusalQueueFull && now-op.startedAt < op.deadline-now &&
+				(!op.isNewWork || op.route.leader.admission.takeRetry(now))
 			if !canWait && (op.isRead || !op.isUncertain) {
 				op.finalStatus, op.hasFinalStatus = status, true
 			}
@@ -167,6 +213,10 @@ func (p *partition) recordFailure(op *operation, answered *attempt, result *comm
 	}
 	if answered.role != roleDiscovery {
 		p.noteRefusal(op, source, now, base, limit)
+	}
+	if answered.role != roleDiscovery && isOverloadRefusal(result) && op.attemptMask == 0 {
+		op.isBackingOff = true
+		op.retryAt = now + drawBackoff(&p.random, min(minOverloadBackoff<<min(op.refusalCount-1, 16), maxUnavailableBackoff, (op.deadline-now)/4+1))
 	}
 	if result.Refusal == command.RefusalBalanceReserved {
 		op.retryAt = max(op.retryAt, now+p.drawReservationBackoff(op, now))

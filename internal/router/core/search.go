@@ -20,7 +20,8 @@ var probeBody = command.BuildProbe().AppendTo(nil)
 
 // routeSearch is the state of the passes over a map's nodes.
 type routeSearch struct {
-	// answeredAt is the time of the shard's latest definite answer. Operations have waited in vain since unansweredSince, if that is later.
+	// answeredAt is the time of the shard's latest definite answer, refusal for overload, or redirect to a leader that has the request.
+	// Operations have waited in vain since unansweredSince, if that is later.
 	answeredAt, unansweredSince time.Duration
 	// nodeCursor passes over the map's nodes twice: for those in the shard's cell, then for the others.
 	nodeCursor             int
@@ -35,12 +36,13 @@ func BuildProbeID(shard quorum.ShardID) uint64 { return uint64(shard) + 1 }
 // needsSearch reports whether the shard of op has been without an answer for too long. Replicas that refuse only delay the search,
 // because they may have been removed without their knowledge. So do redirects beside an attempt in flight, whose node is usually just busy.
 func (op *operation) needsSearch(now time.Duration) bool {
-	if now-op.startedAt < min(dialGracePeriod, (op.deadline-op.startedAt)/2) || op.queuedUntil != 0 {
+	startedAt := max(op.startedAt, op.dequeuedAt)
+	if now-startedAt < min(dialGracePeriod, (op.deadline-op.startedAt)/2) || op.queuedUntil != 0 || op.waitsForBusyNode(now) {
 		return false
 	}
 	search := &op.route.search
 	if search.unansweredSince <= search.answeredAt {
-		search.unansweredSince, search.nextPassAt = max(op.startedAt, search.answeredAt+1), 0
+		search.unansweredSince, search.nextPassAt = max(startedAt, search.answeredAt+1), 0
 	}
 	waited := now - search.unansweredSince
 	if op.mayHaveReachedReplica() {

@@ -26,6 +26,8 @@ type Session struct {
 	// unreachableSince is zero while the node answers.
 	unreachableSince atomicDuration
 	relayPath        relayPath
+	discoveries      discoveryBudget
+	admission        nodeAdmission
 }
 
 // GetSession returns the session of the node id, which it creates if necessary.

@@ -73,6 +73,7 @@ func (p *partition) shareRequest(op *operation, key *lateKey, now time.Duration)
 	// The time that a request may spend in queues and on refusals is a share of its sender's timeout.
 	case unsent == nil || unsent.deadline+maxSharingDelay < op.deadline:
 		key.newest = p.buildAttemptID(op, 0)
+		op.laneID = laneSlow // the reads that queued before sharing began may wait for a small window
 		op.retryAt = now + min(time.Duration(key.lateCount)*sharingDelayStep, maxSharingDelay, (op.deadline-now)/4)
 	case bytes.Equal(unsent.body, op.body):
 		if unsent.shared == nil {
@@ -142,7 +143,7 @@ func (p *partition) failSharers(op *operation, failure *command.Result) {
 		if sharer := p.findOperation(id); sharer != nil {
 			sharer.finalStatus, sharer.hasFinalStatus = failure.Status, true
 			sharer.message, sharer.refusal = failure.Message, failure.Refusal
-			p.active[sharer.activeIndex].wakeAt = 0
+			p.setWakeTime(sharer, 0)
 		}
 	}
 }
@@ -161,7 +162,7 @@ func (p *partition) findLatestSharerDeadline(op *operation) (deadline time.Durat
 func (p *partition) detachCaller(op *operation, failure command.Result) {
 	p.completions = append(p.completions, completion{callback: op.callback, result: failure})
 	op.callback, op.responder, op.hasNoCaller = func(*command.Result) {}, nil, true
-	p.active[op.activeIndex].wakeAt = 0
+	p.setWakeTime(op, 0)
 }
 
 // leaveSharedRequest precedes the end of op by its own deadline or caller, which must not end the others.

@@ -240,3 +240,32 @@ func TestReadSharesNoRequestThatWasSent(t *testing.T) {
 	f.runFor(3 * maxSharingDelay)
 	f.expectCurrentAnswers("popular", f.startRead("popular", Options{Timeout: 2 * time.Second}))
 }
+
+// K227: the marks close the window, and the reads that queued behind it would keep the shared requests waiting.
+func TestSlowQuorumAfterMarksRefusesNoReadOfAPopularKey(t *testing.T) {
+	f := newSlowReadFixture(t, 0)
+	var reads []*testRead
+	for _, phase := range []struct {
+		duration, latency time.Duration
+		isMarked          bool
+	}{
+		{time.Second, 30 * time.Millisecond, false},
+		{300 * time.Millisecond, 30 * time.Millisecond, true},
+		{2500 * time.Millisecond, 1600 * time.Millisecond, false},
+	} {
+		f.readLatency = phase.latency
+		for _, link := range f.links {
+			link.answer = answerWith(command.Result{IsCongested: phase.isMarked})
+		}
+		for range phase.duration / time.Millisecond {
+			reads = append(reads, f.startRead("popular", Options{Timeout: 5 * time.Second}))
+			f.runFor(time.Millisecond)
+		}
+	}
+	f.runFor(5 * time.Second)
+	for index, read := range reads {
+		if read.result == nil || read.result.Status != command.StatusOK {
+			t.Fatalf("read %d of %d has the result %+v", index, len(reads), read.result)
+		}
+	}
+}

@@ -1,6 +1,10 @@
 package core
 
-import "time"
+import (
+	"time"
+
+	"bunting.example/wqkv/internal/core/admission"
+)
 
 // Ticks and deadlines.
 const (
@@ -17,6 +21,10 @@ const (
 	maxDeadlineMargin = 25 * time.Millisecond
 	// maxPollInterval bounds the delay with which an operation that cannot send notices that it can.
 	maxPollInterval = 20 * time.Millisecond
+	// maxPendingPollInterval replaces it while a congested node has an attempt.
+	maxPendingPollInterval = 100 * time.Millisecond
+	// A tick that is more than maxTickLateness late shows that this process has not been reading its connections either.
+	maxTickLateness = 20 * time.Millisecond
 )
 
 // Dials.
@@ -50,6 +58,22 @@ const (
 	writeResendInterval = 25 * time.Microsecond
 	// permitLifetime exceeds the wait in a node's queue. An operation that takes longer waits for something else, such as a stopped shard.
 	permitLifetime = 300 * time.Millisecond
+)
+
+// Overload.
+const (
+	// The backoff after a refusal for overload doubles from minOverloadBackoff, about one iteration of a full node.
+	minOverloadBackoff = 20 * time.Millisecond
+	// maxPermitLifetime bounds the extension of permitLifetime on a node whose queue is longer.
+	maxPermitLifetime = 2 * time.Second
+	// maxNodeQueueDelay ends the burst that a queue took at the onset of an overload.
+	maxNodeQueueDelay = time.Second
+	// While a queue refuses, an operation waits there for at most 1/overloadedQueueDivisor of its remaining time.
+	overloadedQueueDivisor = 8
+	// backlogCheckInterval bounds the delay with which a queue notices that time has widened its window.
+	backlogCheckInterval = 25 * time.Millisecond
+	// A node is no longer busy once a ping has been unanswered for maxBusySilence.
+	maxBusySilence = admission.TargetDelay
 )
 
 // Searches.

@@ -42,6 +42,12 @@ func (p *partition) advanceReplicaAttempts(op *operation, now time.Duration) tim
 		if index < 0 && now >= op.retryAt && isWorthSending && p.send(op, conn, rolePrimary, now) {
 			index = op.findAttempt(conn)
 		}
+		if index < 0 && op.isBackingOff && now < op.retryAt && op.refusedBy == leader {
+			return op.retryAt
+		}
+		if index >= 0 && conn.isBusy(now) && now-op.attempts[index].sentAt < leader.admission.getLifetime() {
+			return max(conn.getBusyPollTime(now), op.getPollTime(now))
+		}
 		if index >= 0 {
 			overdueAt := shardRoute.getOverdueTime(conn, op.attempts[index].sentAt)
 			if op.hasTwoCommits && overdueAt > op.attempts[index].sentAt {
@@ -70,7 +76,8 @@ func (p *partition) advanceReplicaAttempts(op *operation, now time.Duration) tim
 	if now < shardRoute.nextDiscoveryAt {
 		return max(op.getPollTime(now), min(shardRoute.nextDiscoveryAt, now+minDiscoveryInterval))
 	}
-	if !p.canDiscover(op, now) {
+	isSpeculative := isReachable && op.findAttempt(conn) >= 0 && conn.getSilence(now) <= conn.getPingDelay()
+	if !p.canDiscover(op, now) || isSpeculative && !leader.discoveries.hasToken(now) {
 		return op.getPollTime(now)
 	}
 	target := op.selectSuccessor(now)
@@ -78,6 +85,9 @@ func (p *partition) advanceReplicaAttempts(op *operation, now time.Duration) tim
 		target = op.selectReplica(now, false)
 	}
 	if target != nil && p.sendCopy(op, target, roleDiscovery, now) {
+		if isSpeculative {
+			leader.discoveries.takeToken(now)
+		}
 		shardRoute.nextDiscoveryAt = now + min(max((now-shardRoute.writeProgress.waitingSince)/8, minDiscoveryInterval), maxUnavailableBackoff)
 	}
 	return op.getPollTime(now)
