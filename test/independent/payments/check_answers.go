@@ -145,9 +145,11 @@ func (c *checker) isRejectionTrue(payment *Payment, call *Call) bool {
 	leg, period := payment.Legs[call.FailedLegIndex], Interval{payment.Start, call.End}
 	payer, payee := c.Keys[leg.From], c.Keys[leg.To]
 	debitLegs, debit, _ := payment.getShare(leg.From, nil)
-	creditLegs, credit, _ := payment.getShare(leg.To, payment.CaptureAmounts)
+	// A capture asks only the payees that it pays, and names each by its first leg even if that has the amount 0.
+	creditLegs, _, _ := payment.getShare(leg.To, nil)
+	_, credit, _ := payment.getShare(leg.To, payment.CaptureAmounts)
 	namesPayer := debitLegs[0].Index == call.FailedLegIndex
-	namesPayee := len(creditLegs) > 0 && creditLegs[0].Index == call.FailedLegIndex
+	namesPayee := credit > 0 && creditLegs[0].Index == call.FailedLegIndex
 	if payee == nil && call.Reason != "below_min_balance" && call.Reason != "not_an_account" && call.Reason != "debits_blocked" && call.Reason != "account_closed" {
 		return namesPayee && call.Reason == "destination_not_found"
 	}

@@ -109,3 +109,17 @@ func TestCheckFindsPlantedViolations(t *testing.T) {
 		}
 	}
 }
+
+func TestRejectedCaptureMustNameFirstLegOfPaidPayee(t *testing.T) {
+	for failedLegIndex, isTrue := range []bool{false, true, false} {
+		record := buildCheckoutRecord()
+		for _, name := range []string{"alice", "fees"} {
+			record.Keys[name].RuleChanges = []RuleChange{{Interval: Interval{45, 46}, Version: 45, IsClosed: true}}
+		}
+		hold := &Payment{Start: 50, HoldTimeout: time.Hour, Legs: []Leg{{"shop", "alice", 1}, {"shop", "fees", 1}, {"shop", "fees", 1}}, CaptureAmounts: []int64{0, 0, 1}}
+		call := &Call{Interval: Interval{51, 52}, Method: "Capture", Answer: Answer{Outcome: Outcome{Reason: "destination_account_closed", FailedLegIndex: failedLegIndex}}}
+		if actual := (&checker{Record: record}).isRejectionTrue(hold, call); actual != isTrue {
+			t.Errorf("isRejectionTrue returned %t for the leg %d, expected %t", actual, failedLegIndex, isTrue)
+		}
+	}
+}
