@@ -10,8 +10,8 @@ func init() {
 		{name: "credit_is_new_work", file: queue, original: "case kind.IsBegunWork():", replacement: "case false:", testName: priorityTest},
 		{name: "closing_is_new_work", file: queue, original: "case kind.IsClosing():", replacement: "case false:", testName: priorityTest},
 		{name: "credits_starve_new_work", file: queue, original: "if !q.classes[later].IsEmpty() {", replacement: "if false {", testName: priorityTest},
-		{name: "queue_delay_is_unbounded", file: queue, original: "delay > maxQueueDelay ||", testName: "TestQueueDelayIsBoundedWithManyClients"},
-		{name: "queue_ignores_timeout", file: queue, original: "r.Deadline != 0 &&", replacement: "false &&", testName: "TestQueueDelayIsBoundedWithManyClients"},
+		{name: "queue_delay_is_unbounded", file: queue, original: "if delay > maxQueueDelay {", replacement: "if false {", testName: "TestQueueDelayIsBoundedWithManyClients"},
+		{name: "queue_ignores_timeout", file: queue, original: "queued.Deadline != 0 &&", replacement: "false &&", testName: "TestQueueDelayIsBoundedWithManyClients"},
 		{name: "credit_has_deadline", file: queue, original: "request.Deadline = 0", testName: "TestRequestAfterItsDeadlineIsNotStarted"},
 		{name: "late_request_starts", file: "core/engine/admission.go", original: "request.Deadline != 0 &&", replacement: "false &&", testName: "TestRequestAfterItsDeadlineIsNotStarted"},
 		{name: "pending_requests_refuse_credit", file: "core/engine/admission.go", original: "factor = begunWorkPendingFactor", replacement: "factor = 1", testName: "TestCreditIsNotRefusedForPendingRequests"},
@@ -19,7 +19,7 @@ func init() {
 		{name: "probe_weighs_as_scan", file: "core/engine/weight.go", original: "&& request.IsProbe()", replacement: "&& false", testName: "TestProbesWeighAsReads"},
 		{name: "overload_refusal_stalls_link", file: creditLoad, original: "case result.isOverloadRefusal():", replacement: "case false:", testName: "TestBusyLinkResendsAllOfItsCredits"},
 		{name: "busy_link_is_throttled", file: "core/shard/delivery.go", original: "return s.isLinkStalled(destination) ||", replacement: "return s.isSilentSince(s.deliveries.links.FindEnd(destination).progressAt) ||", testName: "TestBusyLinkResendsAllOfItsCredits"},
-		{name: "congested_link_debits", file: creditLoad, original: "state.credits.IsMarked() &&", replacement: "false &&", testName: "TestCongestedLinkRefusesBeforeTheDebit"},
+		{name: "congested_link_debits", file: creditLoad, original: "credits.IsMarked() &&", replacement: "false &&", testName: "TestCongestedLinkRefusesBeforeTheDebit"},
 	} {
 		added.testPackage = "core/engine"
 		mutants = append(mutants, added)

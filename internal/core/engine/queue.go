@@ -92,6 +92,7 @@ type requestQueue struct {
 	queuedCount int
 	// startedWeight is counted since SetTime.
 	startedWeight int
+	limit         iterationLimit
 	bodyChunk     []byte
 }
 
@@ -103,9 +104,11 @@ func (e *Engine) Submit(request Request) {
 	queue := &q.classes[class]
 	if class == classBegun {
 		request.Deadline = 0
+	} else {
+		q.limit.noteRequest(request.Deadline, now)
 	}
 	switch {
-	case q.queuedCount == 0 && q.startedWeight < e.options.MaxIterationWeight:
+	case q.queuedCount == 0 && q.startedWeight < q.limit.weight:
 		weight := request.getWeight()
 		q.startedWeight += weight
 		queue.throughput.AddCompletion(weight, now)
@@ -154,7 +157,7 @@ func (e *Engine) getQueueLimit(class requestClass) int {
 func (e *Engine) HasBacklog() bool { return e.queue.queuedCount > 0 }
 
 func (e *Engine) startQueuedRequests() {
-	q, maxWeight := &e.queue, e.options.MaxIterationWeight
+	q, maxWeight := &e.queue, e.queue.limit.weight
 	if !e.HasBacklog() {
 		return
 	}
@@ -198,7 +201,7 @@ func (e *Engine) popRequests(class requestClass, maxWeight int) []Request {
 	for len(requests) < PrefetchGroupSize && !queue.IsEmpty() && q.startedWeight < maxWeight {
 		queued, isCongested := queue.Pop(now)
 		q.queuedCount--
-		isExpired := class != classBegun && queued.isExpired(now)
+		isExpired := class != classBegun && q.isExpired(&queued, now)
 		if isExpired || now-queued.queuedAt > admission.OverloadDelay {
 			queue.overloadedUntil = now + admission.BurstDelay
 		}
@@ -218,9 +221,14 @@ func (e *Engine) popRequests(class requestClass, maxWeight int) []Request {
 	return requests
 }
 
-func (r *queuedRequest) isExpired(now time.Duration) bool {
-	delay := now - r.queuedAt
-	return delay > maxQueueDelay || r.Deadline != 0 && delay > (r.Deadline-r.queuedAt)/queueTimeoutDivisor
+// isExpired reports whether queued has waited too long, or can no longer finish by its deadline.
+func (q *requestQueue) isExpired(queued *queuedRequest, now time.Duration) bool {
+	delay := now - queued.queuedAt
+	if delay > maxQueueDelay {
+		return true
+	}
+	return queued.Deadline != 0 && (delay > (queued.Deadline-queued.queuedAt)/queueTimeoutDivisor ||
+		queued.Deadline-now < q.limit.getMinLatency(command.PeekKind(queued.Body)))
 }
 
 // respond may be called with one result for several tickets.

@@ -15,6 +15,12 @@ const (
 	// A credit may be expected to take maxTransitDelay, and 1/transitTimeoutDivisor of the time that its caller has left.
 	maxTransitDelay       = 2 * admission.Interval
 	transitTimeoutDivisor = 2
+	// markTimeout is the time after which a link that gets no answer is stalled.
+	markTimeout = linkStallTimeout
+	// The first mark takes a round trip through the overloaded node. Until then a destination gets minUnmarkedCredits, or those of
+	// maxUnmarkedDelay, which covers three delays of 800 ms.
+	minUnmarkedCredits = 2048
+	maxUnmarkedDelay   = 3 * time.Second
 	// maxSharedCredits is what one destination adds to Env.sharedCredits, so that a hot or dead one refuses no other's transfers.
 	maxSharedCredits = 16
 )
@@ -39,19 +45,12 @@ func (e *Env) NoteCreditResult(result *CreditResult) {
 	state.credits.RemoveRequest()
 	switch {
 	case result.Delivery.Sequence == probeSequence:
-		return
 	case result.status.IsDefinite():
 		state.credits.NoteAnswer(result.isCongested, e.Now)
 		e.sharedCredits.NoteAnswer(result.isCongested, e.Now)
 	case result.isOverloadRefusal():
-		state.credits.NoteOverloadRefusal()
-		e.sharedCredits.NoteOverloadRefusal()
-	default:
-		return
-	}
-	if state.credits.IsMarked() {
-		state.congestedAt = e.Now
-		e.congestedAt = e.Now
+		state.credits.NoteOverloadRefusal(e.Now)
+		e.sharedCredits.NoteOverloadRefusal(e.Now)
 	}
 }
 
@@ -65,10 +64,13 @@ func (e *Env) isTransitFull(id quorum.ShardID, deadline time.Duration) bool {
 	if deadline != 0 {
 		delay = min(delay, (deadline-e.Now)/transitTimeoutDivisor)
 	}
-	state := e.getDestination(id)
+	credits := &e.getDestination(id).credits
+	switch {
 	// A destination that has stopped since its last mark is reported as unavailable instead.
-	if state.credits.IsMarked() && e.Now-state.congestedAt <= linkStallTimeout && state.credits.ExceedsDelay(delay) {
+	case credits.IsMarked() && e.Now-credits.GetMarkTime() <= markTimeout && credits.ExceedsDelay(delay):
+		return true
+	case credits.GetCount() >= minUnmarkedCredits && credits.ExceedsDelay(maxUnmarkedDelay):
 		return true
 	}
-	return e.sharedCredits.IsMostlyMarked() && e.Now-e.congestedAt <= linkStallTimeout && e.sharedCredits.ExceedsDelay(delay)
+	return e.sharedCredits.IsMostlyMarked() && e.Now-e.sharedCredits.GetMarkTime() <= markTimeout && e.sharedCredits.ExceedsDelay(delay)
 }

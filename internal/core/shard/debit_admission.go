@@ -29,8 +29,7 @@ const (
 
 // destinationState is what a node knows of a shard that it sends credits to.
 type destinationState struct {
-	// congestedAt is the time of the latest credit that was answered with a mark, or refused for overload.
-	answeredAt, congestedAt time.Duration
+	answeredAt time.Duration
 	// awaitedSince is the time of the first credit since answeredAt, and probedSince that of the first of consecutive probes, or zero.
 	awaitedSince, probedSince time.Duration
 	probeEndsAt               time.Duration
@@ -52,7 +51,7 @@ func (d *destinationState) noteCredit(now time.Duration) {
 
 func (d *destinationState) noteResult(result *CreditResult, now time.Duration) {
 	if result.status != command.StatusUnavailable && result.status != command.StatusUnknown {
-		*d = destinationState{answeredAt: now, congestedAt: d.congestedAt, credits: d.credits}
+		*d = destinationState{answeredAt: now, credits: d.credits}
 	} else if result.Delivery.Sequence == probeSequence {
 		d.probeEndsAt = now + admission.Interval
 	}

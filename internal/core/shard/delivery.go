@@ -152,7 +152,7 @@ func (d *deliveries) hasOpenDelivery(destination quorum.ShardID) bool {
 
 func (s *Shard) isLinkStalled(destination quorum.ShardID) bool {
 	return s.deliveries.hasOpenDelivery(destination) &&
-		s.isSilentSince(max(s.deliveries.links.FindEnd(destination).progressAt, s.env.getDestination(destination).congestedAt))
+		s.isSilentSince(max(s.deliveries.links.FindEnd(destination).progressAt, s.env.getDestination(destination).credits.GetMarkTime()))
 }
 
 func (s *Shard) isSilentSince(since time.Duration) bool {

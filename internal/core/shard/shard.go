@@ -87,9 +87,8 @@ type Env struct {
 	feed   feedState
 	// destinations is indexed by shard.
 	destinations []destinationState
-	// sharedCredits has the credits to all of them, and congestedAt is the latest of their times of that name.
+	// sharedCredits has the credits to all of them.
 	sharedCredits admission.InFlight
-	congestedAt   time.Duration
 	// freeReadBatches are shared, so that the last is likely to be in the CPU's cache.
 	freeReadBatches []*readBatch
 	// result and credit live here because they would otherwise escape to the heap.
