@@ -92,7 +92,6 @@ type requestQueue struct {
 	queuedCount int
 	// startedWeight is counted since SetTime.
 	startedWeight int
-	limit         iterationLimit
 	bodyChunk     []byte
 }
 
@@ -104,11 +103,9 @@ func (e *Engine) Submit(request Request) {
 	queue := &q.classes[class]
 	if class == classBegun {
 		request.Deadline = 0
-	} else {
-		q.limit.noteRequest(request.Deadline, now)
 	}
 	switch {
-	case q.queuedCount == 0 && q.startedWeight < q.limit.weight:
+	case q.queuedCount == 0 && q.startedWeight < e.options.MaxIterationWeight:
 		weight := request.getWeight()
 		q.startedWeight += weight
 		queue.throughput.AddCompletion(weight, now)
@@ -157,7 +154,7 @@ func (e *Engine) getQueueLimit(class requestClass) int {
 func (e *Engine) HasBacklog() bool { return e.queue.queuedCount > 0 }
 
 func (e *Engine) startQueuedRequests() {
-	q, maxWeight := &e.queue, e.queue.limit.weight
+	q, maxWeight := &e.queue, e.options.MaxIterationWeight
 	if !e.HasBacklog() {
 		return
 	}
@@ -201,7 +198,7 @@ func (e *Engine) popRequests(class requestClass, maxWeight int) []Request {
 	for len(requests) < PrefetchGroupSize && !queue.IsEmpty() && q.startedWeight < maxWeight {
 		queued, isCongested := queue.Pop(now)
 		q.queuedCount--
-		isExpired := class != classBegun && q.isExpired(&queued, now)
+		isExpired := class != classBegun && queued.isExpired(now)
 		if isExpired || now-queued.queuedAt > admission.OverloadDelay {
 			queue.overloadedUntil = now + admission.BurstDelay
 		}
@@ -221,14 +218,9 @@ func (e *Engine) popRequests(class requestClass, maxWeight int) []Request {
 	return requests
 }
 
-// isExpired reports whether queued has waited too long, or can no longer finish by its deadline.
-func (q *requestQueue) isExpired(queued *queuedRequest, now time.Duration) bool {
-	delay := now - queued.queuedAt
-	if delay > maxQueueDelay {
-		return true
-	}
-	return queued.Deadline != 0 && (delay > (queued.Deadline-queued.queuedAt)/queueTimeoutDivisor ||
-		queued.Deadline-now < q.limit.getMinLatency(command.PeekKind(queued.Body)))
+func (r *queuedRequest) isExpired(now time.Duration) bool {
+	delay := now - r.queuedAt
+	return delay > maxQueueDelay || r.Deadline != 0 && delay > (r.Deadline-r.queuedAt)/queueTimeoutDivisor
 }
 
 // respond may be called with one result for several tickets.
