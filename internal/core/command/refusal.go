@@ -90,5 +90,5 @@ func (r Refusal) String() string { return formatEnum(refusalNames, "refusal", ui
 // QueueFullMessage is the Message of RefusalQueueFull.
 const QueueFullMessage = "the node is overloaded: its request queue is full"
 
-// DeadlineMessage is that of RefusalQueueFull for a request that has waited until its caller's deadline.
-const DeadlineMessage = "the node is overloaded: the request was not started before its deadline"
+// DeadlineMessage is that of RefusalQueueFull for a request that cannot finish by its caller's deadline.
+const DeadlineMessage = "the node is overloaded: the request cannot finish by its deadline"

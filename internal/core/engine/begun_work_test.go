@@ -152,3 +152,20 @@ func TestProbesWeighAsReads(t *testing.T) {
 		t.Error("probes of the weight of one iteration are queued")
 	}
 }
+
+func TestLateWritesLimitOnlyThoseWithAShortTimeout(t *testing.T) {
+	t.Parallel()
+	const timeout, writeCount = 150 * time.Millisecond, 100
+	c := startCluster(t)
+	for range 2 {
+		late := c.queueWrites(1, writeCount, timeout)
+		c.Now += timeout
+		c.WaitForResult(late[0])
+		c.Advance(time.Millisecond)
+	}
+	short, long := c.queueWrites(1, writeCount, timeout), c.queueWrites(1, writeCount, 5*time.Second)
+	c.ExpectStatus(long[writeCount-1], command.StatusOK)
+	if appliedCount := countAnswers(short, command.StatusOK); appliedCount < 32 || countAnswers(short, command.StatusExhausted) == 0 {
+		t.Errorf("%d of %d writes with a short timeout were applied, expected at least 32 and refusals", appliedCount, writeCount)
+	}
+}

@@ -32,7 +32,11 @@ func TestCongestedLinkRefusesBeforeTheDebit(t *testing.T) {
 	}
 	c.ExpectStatus(c.submitUnitTransfer(0), command.StatusOK)
 	c.expectBalances(1, "40", "100")
+	// One answer may have passed the credits that wait.
 	credits[1].complete(command.Result{})
+	c.ExpectStatus(c.submitUnitTransfer(transferCount), command.StatusExhausted)
+	c.Advance(200 * time.Millisecond)
+	credits[2].complete(command.Result{})
 	c.submitUnitTransfer(transferCount)
 	c.expectBalances(1, "39", "100")
 }

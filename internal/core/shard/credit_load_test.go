@@ -38,7 +38,9 @@ func TestTransitIsBoundedAcrossAllDestinations(t *testing.T) {
 		"marked credits within the bound":           {buildLoadedEnv(150, 1, true), time.Hour, false, false},
 		"the same for a short timeout":              {buildLoadedEnv(150, 1, true), 150 * time.Millisecond, true, true},
 		"one hot shard":                             {buildLoadedEnv(1, 2400, true), time.Hour, true, false},
-		"slow or dead shards":                       {buildLoadedEnv(20, 2400, false), time.Hour, false, false},
+		"slow or dead shards":                       {buildLoadedEnv(20, 2000, false), time.Hour, false, false},
+		"2.4 s of credits for a slow shard":         {buildLoadedEnv(1, 2400, false), time.Hour, false, false},
+		"a flood before the first mark":             {buildLoadedEnv(1, 4000, false), time.Hour, true, false},
 	} {
 		deadline := test.env.Now + test.timeout
 		if used, unused := test.env.isTransitFull(0, deadline), test.env.isTransitFull(unusedDestination, deadline); used != test.isUsedFull || unused != test.isFull {

@@ -20,7 +20,9 @@ type request struct {
 	keyHash   uint64
 	sizeBytes int32
 	// weight is 1 for a Get, and RequestWeight otherwise.
-	weight int32
+	weight int16
+	// hasShortTimeout means that Env.deadlines counts it.
+	hasShortTimeout bool
 	// receivedAt starts the timeouts. For a write that needed a search, it is the end of that.
 	receivedAt time.Duration
 	// deadline is the time at which the caller stops waiting, or 0.
@@ -43,7 +45,7 @@ func (s *Shard) Submit(ticket Ticket, keyHash uint64, deadline time.Duration, bo
 		s.submitListChanges(admitted, body)
 	case command.PeekKind(body).IsRead():
 		s.submitRead(admitted, body)
-	default:
+	case s.admitByDeadline(&admitted, command.PeekKind(body)):
 		s.submitWrite(admitted, body)
 	}
 }
@@ -67,6 +69,9 @@ func (s *Shard) addPending(requestCount int, counted request) {
 func (s *Shard) respond(answered request) {
 	if s.addPending(-1, answered); s.pendingWeight < 0 || s.pendingBytes < 0 {
 		invariant.Failf("shard %d: answering ticket %d leaves pending requests of weight %d and %d bytes", s.GetShard(), answered.ticket, s.pendingWeight, s.pendingBytes)
+	}
+	if answered.hasShortTimeout {
+		s.finishShortTimeout(&answered)
 	}
 	s.env.Host.Respond(answered.ticket, &s.env.result)
 }

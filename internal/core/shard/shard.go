@@ -82,9 +82,10 @@ type Env struct {
 	// IsJumpBackPending is true from a backward jump of the agreed time until it has lasted.
 	IsJumpBackPending bool
 
-	expiry expiryBudget
-	pages  pageQueue
-	feed   feedState
+	deadlines admission.DeadlineWindow
+	expiry    expiryBudget
+	pages     pageQueue
+	feed      feedState
 	// destinations is indexed by shard.
 	destinations []destinationState
 	// sharedCredits has the credits to all of them.
