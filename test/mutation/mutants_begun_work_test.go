@@ -19,7 +19,7 @@ func init() {
 		{name: "probe_weighs_as_scan", file: "core/engine/weight.go", original: "&& request.IsProbe()", replacement: "&& false", testName: "TestProbesWeighAsReads"},
 		{name: "overload_refusal_stalls_link", file: creditLoad, original: "case result.isOverloadRefusal():", replacement: "case false:", testName: "TestBusyLinkResendsAllOfItsCredits"},
 		{name: "busy_link_is_throttled", file: "core/shard/delivery.go", original: "return s.isLinkStalled(destination) ||", replacement: "return s.isSilentSince(s.deliveries.links.FindEnd(destination).progressAt) ||", testName: "TestBusyLinkResendsAllOfItsCredits"},
-		{name: "one_answer_ends_mark", file: "core/admission/in_flight.go", original: "|| f.isMarked && now-f.markedAt < markLifetime", testName: "TestCongestedLinkRefusesBeforeTheDebit"},
+		{name: "one_answer_ends_mark", file: "core/admission/in_flight.go", original: "|| f.isMarked && now-f.markedAt < markLifetime", testName: "TestOneUnmarkedAnswerAdmitsNoDebit"},
 		{name: "late_writes_are_not_limited", file: "core/shard/deadlines.go", original: "if s.env.result.Status.IsDefinite() {", replacement: "if false {", testName: "TestLateWritesLimitOnlyThoseWithAShortTimeout"},
 		{name: "congested_link_debits", file: creditLoad, original: "credits.IsMarked() &&", replacement: "false &&", testName: "TestCongestedLinkRefusesBeforeTheDebit"},
 	} {
@@ -30,6 +30,7 @@ func init() {
 		mutant{name: "turns_by_item", file: "core/admission/queue.go", original: "q.Quantum > 0 &&", replacement: "false &&", testPackage: "core/admission", testName: "TestFlowsTakeTurnsByWeight"},
 		mutant{name: "slow_node_shrinks_deadline_window", file: "core/admission/deadline_window.go", original: "lateAnswerDivisor = 4", replacement: "lateAnswerDivisor = 100", testPackage: "core/admission", testName: "TestOneSlowNodeShrinksNoDeadlineWindow"},
 		mutant{name: "unmarked_credits_are_unbounded", file: creditLoad, original: "credits.GetCount() >= minUnmarkedCredits", replacement: "false", testPackage: "core/shard", testName: transitTest},
+		mutant{name: "every_tick_visits_deliveries", file: "core/shard/delivery.go", original: "maxDeliveryTickPeriod = 10", replacement: "maxDeliveryTickPeriod = 1", testPackage: "core/shard", testName: "TestManyCreditsInFlightSpreadTheVisitsOfDeliveries"},
 		mutant{name: "transit_is_bounded_per_shard", file: creditLoad, original: "e.sharedCredits.IsMostlyMarked() &&", replacement: "false &&", testPackage: "core/shard", testName: transitTest},
 		mutant{name: "hot_shard_refuses_all_debits", file: creditLoad, original: "maxSharedCredits = 16", replacement: "maxSharedCredits = 1 << 20", testPackage: "core/shard", testName: transitTest},
 	)

@@ -16,9 +16,10 @@ const (
 	lateAnswerDivisor = 4
 	// After a late period, the admitted writes take targetTimeoutShare of their timeout at that period's throughput.
 	targetTimeoutShare = 0.5
-	// The window grows by deadlineGrowthFactor after a period that was not late, and opens after deadlineOpenDelay without a refusal.
-	deadlineGrowthFactor = 1.0625
-	deadlineOpenDelay    = 10 * Interval
+	// Other periods enlarge the window, slowly if as many answers exceed that target. It opens after deadlineOpenDelay without a refusal.
+	fastGrowthFactor  = 1.25
+	slowGrowthFactor  = 1.03
+	deadlineOpenDelay = 10 * Interval
 	// minDeadlineWindow keeps enough writes in flight to measure.
 	minDeadlineWindow = 32
 )
@@ -32,9 +33,9 @@ type DeadlineWindow struct {
 	writesPerSecond float64
 	// limitedAt is the time of the latest refusal or late period.
 	limitedAt time.Duration
-	// answerCount and lateCount are counted since periodStart.
-	periodStart            time.Duration
-	answerCount, lateCount int
+	// These count the answers since periodStart: all, those beyond the target, and the late ones.
+	periodStart                       time.Duration
+	answerCount, slowCount, lateCount int
 }
 
 // HasRoom reports whether a write whose caller has timeout left may start.
@@ -56,6 +57,9 @@ func (w *DeadlineWindow) FinishWrite() { w.pendingCount-- }
 // NoteAnswer records the latency of a write that was executed. A failure is no answer, so a dead shard shrinks no window.
 func (w *DeadlineWindow) NoteAnswer(latency, timeout time.Duration) {
 	w.answerCount++
+	if float64(latency) > targetTimeoutShare*float64(timeout) {
+		w.slowCount++
+	}
 	if float64(latency) > lateTimeoutShare*float64(timeout) {
 		w.lateCount++
 	}
@@ -75,13 +79,14 @@ func (w *DeadlineWindow) advancePeriod(now time.Duration) {
 		w.limitedAt = now
 	case now-w.limitedAt > deadlineOpenDelay:
 		w.writesPerSecond = 0
-	case isMeasured && w.lateCount > 0:
-		w.writesPerSecond *= deadlineGrowthFactor
+	case isMeasured && w.slowCount*lateAnswerDivisor > w.answerCount:
+		w.writesPerSecond *= slowGrowthFactor
 	default: // this includes a window that is full of writes for a dead shard
-		w.writesPerSecond *= 1 + 4*(deadlineGrowthFactor-1)
+		w.writesPerSecond *= fastGrowthFactor
 	}
 	w.periodStart = now
 	w.answerCount = 0
+	w.slowCount = 0
 	w.lateCount = 0
 }
 

@@ -32,11 +32,7 @@ func TestCongestedLinkRefusesBeforeTheDebit(t *testing.T) {
 	}
 	c.ExpectStatus(c.submitUnitTransfer(0), command.StatusOK)
 	c.expectBalances(1, "40", "100")
-	// One answer may have passed the credits that wait.
 	credits[1].complete(command.Result{})
-	c.ExpectStatus(c.submitUnitTransfer(transferCount), command.StatusExhausted)
-	c.Advance(200 * time.Millisecond)
-	credits[2].complete(command.Result{})
 	c.submitUnitTransfer(transferCount)
 	c.expectBalances(1, "39", "100")
 }
@@ -126,4 +122,19 @@ func TestBusyLinkResendsAllOfItsCredits(t *testing.T) {
 	if len(c.credits) != transferCount {
 		t.Fatalf("%d credits were resent, expected %d", len(c.credits), transferCount)
 	}
+}
+
+// The credits of the channel pass those that wait in the router.
+func TestOneUnmarkedAnswerAdmitsNoDebit(t *testing.T) {
+	t.Parallel()
+	const transferCount = 60
+	c := startPaymentCluster(t)
+	var credits []sentCredit
+	for index := range transferCount {
+		c.submitUnitTransfer(index)
+		credits = append(credits, c.takeCredit())
+	}
+	credits[0].complete(command.Result{IsCongested: true})
+	credits[1].complete(command.Result{})
+	c.ExpectStatus(c.submitUnitTransfer(transferCount), command.StatusExhausted)
 }

@@ -60,3 +60,20 @@ func TestOldMarksRefuseNoDebit(t *testing.T) {
 		t.Error("debits are admitted after the destination has refused a credit for overload")
 	}
 }
+
+func TestManyCreditsInFlightSpreadTheVisitsOfDeliveries(t *testing.T) {
+	for creditCount, expected := range map[int]int{deliveriesPerTick - 1: 20, 3 * deliveriesPerTick: 5, 100 * deliveriesPerTick: 2} {
+		leader := newShard(&Env{CreditsInFlight: creditCount})
+		visitCount := 0
+		for range 20 {
+			leader.deliveries.reservedCounts = map[uint64]int{}
+			leader.tickDeliveries(leader.machine.getStore())
+			if leader.deliveries.reservedCounts == nil {
+				visitCount++
+			}
+		}
+		if visitCount != expected {
+			t.Errorf("with %d credits in flight, %d of 20 ticks visited the deliveries, expected %d", creditCount, visitCount, expected)
+		}
+	}
+}

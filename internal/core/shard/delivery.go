@@ -29,6 +29,10 @@ const (
 	maxCreditsInFlight = 32 << 10
 	// maxSettlements bounds one Settle entry.
 	maxSettlements = 2048
+	// A visit of a delivery that waits for its destination finds nothing to do. So for each deliveriesPerTick of them, the visits
+	// are one more tick apart, up to maxDeliveryTickPeriod. That delays resends, and the settlements, which no caller waits for.
+	deliveriesPerTick     = 4096
+	maxDeliveryTickPeriod = 10
 	// linkStallTimeout exceeds an election. After it without an answer, a link sends one credit at a time and accepts no transfer.
 	linkStallTimeout = time.Second
 )
@@ -101,6 +105,8 @@ type deliveries struct {
 	links linktable.Table[outboundLink]
 	// stalledCount counts the deliveries on stalled links, as of the last tick.
 	stalledCount int
+	// skippedTickCount is counted since the last visit of list.
+	skippedTickCount int
 	// snapshotNumber is the highest in the answers so far.
 	snapshotNumber uint64
 	// reservedCounts counts the deliveries that wait for a reservation by the hash of their payee, as of the last tick.
@@ -252,6 +258,11 @@ func (s *Shard) proposeRefund(refused *delivery) {
 // tickDeliveries forgets the settled transfers, adopts those without a delivery, resends, and proposes the settlements.
 func (s *Shard) tickDeliveries(store *kv.Store) {
 	d := &s.deliveries
+	d.skippedTickCount++
+	if d.skippedTickCount < min(1+(s.env.CreditsInFlight+d.stalledCount)/deliveriesPerTick, maxDeliveryTickPeriod) {
+		return
+	}
+	d.skippedTickCount = 0
 	d.stalledCount = 0
 	d.reservedCounts = nil
 	if len(d.list) == 0 && store.GetPayments().CountTransfers() == 0 {
