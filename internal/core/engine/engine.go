@@ -83,6 +83,7 @@ func New(config Config, host Host, restored *Restored, now Time) *Engine {
 	e.rounds.Init(&e.env.Env, (*roundHost)(e))
 	e.env.MaxTailBytes = e.options.MaxTailBytes
 	e.env.MaxNodeTailBytes = e.options.MaxNodeTailBytes
+	e.env.FeedBatches.MaxBytes = e.options.FeedCacheBytes
 	e.env.Files.Init(&e.env.Env, (*archiveHost)(e), e.options.Archive)
 	e.env.Lookups.Init(e.self, e.bootID, e.options.Archive.FilterBytes, (*lookupHost)(e))
 	healthConfig := health.DefaultConfig()
@@ -183,6 +184,7 @@ func (e *Engine) Flush() time.Duration {
 	}
 	e.flushShards()
 	lookupsDueAt := e.env.Lookups.Flush()
+	backgroundDueAt := e.env.StartBackgroundReads()
 	e.writeBatch(ticked)
 	if e.credits != nil {
 		e.credits.SendCreditMessages()
@@ -192,7 +194,7 @@ func (e *Engine) Flush() time.Duration {
 	if e.needsFastTick() {
 		e.wakeAt = max(min(e.fastTickAt, e.tickAt), now+fastTickInterval/2)
 	}
-	e.wakeAt = e.limitToLargeWriteStart(min(e.wakeAt, lookupsDueAt))
+	e.wakeAt = e.limitToLargeWriteStart(min(e.wakeAt, lookupsDueAt, backgroundDueAt))
 	// A timer that is due at once is 0, and the next iteration measures its lateness from wakeAt.
 	e.wakeAt = max(e.limitToProbeDeadlines(e.wakeAt), now)
 	if e.HasBacklog() {
@@ -212,6 +214,7 @@ func (e *Engine) tick() {
 	}
 	e.env.CreditResendBudget = e.options.MaxIterationWeight
 	e.env.Files.Tick()
+	e.env.TickFeed()
 	e.tickShards()
 	if isDue(&e.planAt, now, planInterval) || e.isPlanUrgent {
 		e.planShards()

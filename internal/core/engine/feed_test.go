@@ -116,19 +116,29 @@ func TestFeedNeverSkipsAMissingFile(t *testing.T) {
 func TestStalledFeedReadsAreBoundedAndDelayNoWrite(t *testing.T) {
 	t.Parallel()
 	c := startStatementCluster(t, freezeEachRecord)
-	progress := c.expectFeed(1, command.FeedProgress{})
-	c.incrementSource(1, 1)
-	c.Advance(10 * settleDelay)
+	var points []command.FeedProgress
+	for range shard.MaxFeedFileJobs + 1 {
+		points = append(points, c.expectFeed(1, command.FeedProgress{}))
+		c.incrementSource(1, 1)
+		c.Advance(10 * settleDelay)
+	}
+	end := c.expectFeed(1, command.FeedProgress{})
 	c.stallReads(1)
 	var reads []*scripted.Request
-	for range shard.MaxFeedFileJobs {
-		reads = append(reads, c.submitReadFeed(1, progress))
+	for _, point := range points[:shard.MaxFeedFileJobs] {
+		reads = append(reads, c.submitReadFeed(1, point))
 	}
-	c.expectRefusal(c.submitReadFeed(1, progress), command.StatusUnavailable, command.RefusalArchiveTimeout)
+	c.expectDeferredPage(c.submitReadFeed(1, points[shard.MaxFeedFileJobs]), points[shard.MaxFeedFileJobs])
+	if jobCount := len(c.nodes[1].jobs); jobCount != shard.MaxFeedFileJobs {
+		t.Fatalf("%d jobs run, expected %d", jobCount, shard.MaxFeedFileJobs)
+	}
+	c.Advance(time.Second)
+	c.expectRefusal(c.submitReadFeed(1, points[shard.MaxFeedFileJobs]), command.StatusUnavailable, command.RefusalArchiveTimeout)
 	c.incrementSource(1, 1)
 	c.resumeReads()
 	for _, read := range reads {
 		c.ExpectStatus(read, command.StatusOK)
 	}
-	c.expectFeed(1, progress, 101, 102)
+	c.expectFeed(1, points[0], 101, 102, 103, 104, 105, 106)
+	c.expectFeed(1, end, 106)
 }

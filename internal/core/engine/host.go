@@ -118,6 +118,8 @@ type Options struct {
 	MaxTailBytes int64
 	// MaxNodeTailBytes bounds the tails of all replicas, with the frozen ones, while a shard's nodes are limited and may save no file.
 	MaxNodeTailBytes int64
+	// FeedCacheBytes bounds the parts of history files that wait for the next pages of the feed.
+	FeedCacheBytes int64
 }
 
 // DefaultOptions returns the production settings.
@@ -138,5 +140,6 @@ func DefaultOptions() Options {
 		Archive:                filesync.DefaultOptions(),
 		MaxTailBytes:           32 << 20,
 		MaxNodeTailBytes:       16 << 30,
+		FeedCacheBytes:         256 << 20,
 	}
 }

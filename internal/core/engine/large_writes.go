@@ -29,6 +29,7 @@ type largeWrites struct {
 // routeRequest starts request, unless it is a large write that must wait.
 func (e *Engine) routeRequest(request *Request) {
 	kind := command.PeekKind(request.Body)
+	e.noteRequestKind(kind)
 	isLarge := kind == command.Put && len(request.Body) >= e.options.LargeWriteBytes
 	if !isLarge && kind.IsWrite() {
 		e.largeWrites.window.NoteSmallWrite(e.now.Monotonic)

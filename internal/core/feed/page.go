@@ -11,6 +11,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"sync"
 
 	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/command"
@@ -27,6 +28,9 @@ const (
 	minVisitedBytes  = 128 << 10
 )
 
+// changeBuffers has the buffers of FeedPage.Changes, which Encode copies.
+var changeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // Read is one ReadFeed, with all that it needs of its replica at one applied index.
 type Read struct {
 	Prefix       []byte
@@ -40,6 +44,8 @@ type Read struct {
 
 	page         command.FeedPage
 	visitedBytes int
+	// passResult is the whole batch that Run has read from the file, or nil.
+	passResult *SharedBatch
 	// decodeErr is that of a record that this release cannot decode.
 	decodeErr error
 }
@@ -75,6 +81,12 @@ func (r *Read) FindImmediateResult() (result command.Result, found bool) {
 	return r.finishPage(), r.GetPoint() == r.Snapshot.GetEnd() && !r.Request.ScansKeys()
 }
 
+// BuildDeferredPage returns the result that makes the consumer send request again.
+func BuildDeferredPage(request command.ReadFeedArguments) command.Result {
+	page := command.FeedPage{Next: request.FeedProgress, HasMore: true}
+	return command.Result{Value: page.Encode()}
+}
+
 func refusePoint(err error) command.Result {
 	if errors.Is(err, history.ErrExpired) {
 		return command.BuildCursorRefusal("the changes after it are not retained: history_retention has passed or was off, or the cluster was restored")
@@ -85,9 +97,12 @@ func refusePoint(err error) command.Result {
 // Run follows a FindImmediateResult that has found none. data is the content of FindFile, and is read only without a Batch.
 // An error is that of the file, which must not be passed.
 func (r *Read) Run(data io.ReaderAt) (command.Result, error) {
-	if r.Request.IsLarge() {
-		r.page.Changes = make([]byte, 0, command.LargeFeedPageBytes+command.LargeFeedPageBytes/16)
-	}
+	buffer := changeBuffers.Get().(*[]byte)
+	r.page.Changes = (*buffer)[:0]
+	defer func() {
+		*buffer = r.page.Changes
+		changeBuffers.Put(buffer)
+	}()
 	if file := r.FindFile(); file == nil {
 		if err := r.Snapshot.VisitAfter(r.GetPoint(), r.visitRecord); err != nil {
 			return refusePoint(err), nil
@@ -98,6 +113,7 @@ func (r *Read) Run(data io.ReaderAt) (command.Result, error) {
 			if err != nil {
 				return command.Result{}, err
 			}
+			r.passResult = newSharedBatch(file.Name, batch)
 			if batch.Start != r.GetPoint() {
 				return refusePoint(history.ErrDiverged), nil
 			}

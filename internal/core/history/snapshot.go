@@ -121,6 +121,17 @@ func (s *Snapshot) selectTail(position uint64) *tail {
 	return &s.tail
 }
 
+// MeasureSpanMs returns how much older the record at position, which must be in the tails, is than the last one.
+func (s *Snapshot) MeasureSpanMs(position uint64) int64 {
+	return s.getTimeMs(s.GetEnd().Position) - s.getTimeMs(position)
+}
+
+func (s *Snapshot) getTimeMs(position uint64) int64 {
+	found := s.selectTail(position - 1)
+	current := found.getChunk(found.findChunk(position - 1))
+	return current.getRecord(int(position - 1 - current.start.Position)).TimeMs
+}
+
 // VisitAfter visits the records after point in order, until visit returns false. It visits none if CheckPoint fails.
 // The point after a record has its position, and its checksum added to the sum.
 func (s *Snapshot) VisitAfter(point historyfile.Point, visit func(historyfile.Record) bool) error {

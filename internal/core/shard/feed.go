@@ -8,57 +8,16 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"time"
 
+	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/feed"
 	"bunting.example/wqkv/internal/core/filesync"
-	"bunting.example/wqkv/internal/core/historyfile"
 )
 
-const (
-	// MaxFeedFileJobs bounds a node's passes over history files for the feed.
-	MaxFeedFileJobs = 4
-	// maxFeedMemoryJobBytes bounds the limits of the other pages that a node reads at once. A stalled disk cannot use it up.
-	maxFeedMemoryJobBytes = 16 << 20
-	// maxFeedBatches bounds the batches that wait for the next page of their consumer, and feedBatchTimeout their age.
-	maxFeedBatches   = 8
-	feedBatchTimeout = 5 * time.Second
-	// snapshotPageKeys is the limit of the Scan in a page.
-	snapshotPageKeys = 2000
-)
-
-// feedState has the ReadFeeds of all shards of a node.
-type feedState struct {
-	fileJobCount, memoryJobBytes int
-	// batches are in the order of storedAt.
-	batches []feedBatch
-}
-
-// feedBatch is what a page has left of a pass over a file.
-type feedBatch struct {
-	historyfile.Batch
-	name     archive.Name
-	storedAt time.Duration
-}
-
-// takeBatch returns the records of the file name that follow start, or none.
-func (f *feedState) takeBatch(name archive.Name, start historyfile.Point) historyfile.Batch {
-	for index, stored := range f.batches {
-		if stored.name == name && stored.Start == start {
-			f.batches = slices.Delete(f.batches, index, index+1)
-			return stored.Batch
-		}
-	}
-	return historyfile.Batch{}
-}
-
-func (f *feedState) expireBatches(now time.Duration) {
-	for len(f.batches) > maxFeedBatches || len(f.batches) > 0 && now-f.batches[0].storedAt > feedBatchTimeout {
-		f.batches = slices.Delete(f.batches, 0, 1)
-	}
-}
+// snapshotPageKeys is the limit of the Scan in a page.
+const snapshotPageKeys = 2000
 
 // findLastEntryForFeed is findLastWrite for an encoded ReadFeed. Only a start and a refusal need the whole log.
 func (s *Shard) findLastEntryForFeed(body []byte) uint64 {
@@ -71,45 +30,68 @@ func (s *Shard) findLastEntryForFeed(body []byte) uint64 {
 	return 0
 }
 
-func (s *Shard) answerFeed(read passedRead) {
-	request := decodeRead(read.body)
-	store := s.machine.getStore()
-	page := &feed.Read{
-		Prefix: request.Key, Request: request.GetReadFeed(), Snapshot: store.GetHistory().OpenSnapshot(), AppliedIndex: s.GetAppliedIndex(),
+// preparePage returns nil if it has answered read.
+func (s *Shard) preparePage(read passedRead) *feed.Read {
+	if s.refuseReplacedState(read) || s.refusePendingHistory(read.request) {
+		return nil
 	}
-	if s.refusePendingHistory(read.request) {
-		return
+	request := decodeRead(read.body)
+	page := &feed.Read{
+		Prefix: request.Key, Request: request.GetReadFeed(), Snapshot: s.machine.getStore().GetHistory().OpenSnapshot(), AppliedIndex: s.GetAppliedIndex(),
 	}
 	if result, ok := page.FindImmediateResult(); ok {
 		s.respondToRead(read.request, result)
+		return nil
+	}
+	return page
+}
+
+func (s *Shard) answerFeed(read passedRead) {
+	page := s.preparePage(read)
+	if page != nil {
+		s.env.queueFeedPage(queuedFeedPage{queuedPage{read, s, s.env.Now}, page.GetPoint(), page.FindFile()}, page.IsLive())
+	}
+}
+
+// startFeedPage takes a new snapshot, so a page that has waited has the changes of that time too.
+func (s *Shard) startFeedPage(read passedRead, class admission.WorkClass) {
+	page := s.preparePage(read)
+	if page == nil {
 		return
 	}
 	state := &s.env.feed
 	file := page.FindFile()
 	if file != nil {
-		page.Batch = state.takeBatch(file.Name, page.GetPoint())
+		page.Batch = s.env.FeedBatches.GetBatch(file.Name, page.GetPoint())
 	}
-	usage, cost, limit := &state.memoryJobBytes, page.Request.PageBytes, maxFeedMemoryJobBytes
-	if file != nil && len(page.Batch.Records) == 0 {
-		usage, cost, limit = &state.fileJobCount, 1, MaxFeedFileJobs
+	if page.NeedsPass() && (len(state.passes) >= MaxFeedFileJobs || state.isReading(file.Name)) {
+		// The record has moved to file while the page waited.
+		s.respondToRead(read.request, feed.BuildDeferredPage(page.Request))
+		return
 	}
-	if *usage+cost > limit {
-		// The router asks another replica. A refusal for overload would also make it send fewer writes.
-		s.fail(read.request, command.StatusUnavailable, command.RefusalArchiveTimeout, "the replica reads too many pages of the feed at once, or its disk is slow")
+	if page.NeedsPass() {
+		pass := feedPass{file.Name, s.env.Now}
+		state.passes = append(state.passes, pass)
+		s.startFeedJob(read, page, class, func() {
+			state.passes = slices.DeleteFunc(state.passes, func(other feedPass) bool { return other == pass })
+		})
 		return
 	}
 	if file == nil && page.Request.ScansKeys() {
 		scan := command.ScanArguments{Cursor: max(page.Request.SnapshotHash, page.Request.FirstHash), Limit: snapshotPageKeys}
-		store.Read((&command.Command{Kind: command.Scan, Key: request.Key, Scan: scan}).AppendTo(nil), read.keyHash, &s.env.result)
+		s.machine.getStore().Read((&command.Command{Kind: command.Scan, Key: page.Prefix, Scan: scan}).AppendTo(nil), read.keyHash, &s.env.result)
 		page.KeyPage = s.env.result.Value
 	}
-	*usage += cost
-	s.startFeedJob(read, page, func() { *usage -= cost })
+	jobBytes := state.getJobBytes(class)
+	*jobBytes += page.Request.PageBytes
+	s.startFeedJob(read, page, class, func() { *jobBytes -= page.Request.PageBytes })
 }
 
-func (s *Shard) startFeedJob(read passedRead, page *feed.Read, release func()) {
+func (s *Shard) startFeedJob(read passedRead, page *feed.Read, class admission.WorkClass, release func()) {
 	id := s.GetShard()
 	file := page.FindFile()
+	estimatedCost := page.EstimateCost()
+	s.env.Budget.Charge(class, estimatedCost, s.env.Now)
 	var result command.Result
 	var readErr error
 	s.env.Host.StartArchiveJob(&filesync.Job{
@@ -124,15 +106,16 @@ func (s *Shard) startFeedJob(read passedRead, page *feed.Read, release func()) {
 		},
 		Finish: func() {
 			release()
-			if len(page.Batch.Records) > 0 {
-				s.env.feed.batches = append(s.env.feed.batches, feedBatch{page.Batch, file.Name, s.env.Now})
-				s.env.feed.expireBatches(s.env.Now)
-			}
-			if readErr == nil {
-				s.respondToRead(read.request, result)
-			} else {
+			s.env.feed.isBlocked = false
+			if readErr != nil {
 				s.handleUnreadFeedFile(read, file, readErr)
+				return
 			}
+			s.env.Budget.Charge(class, page.ComputeCost()-estimatedCost, s.env.Now)
+			if file != nil {
+				s.env.FeedBatches.NotePage(page, s.env.Now)
+			}
+			s.respondToRead(read.request, result)
 		},
 	})
 }

@@ -6,9 +6,11 @@ package shard
 
 import (
 	"io"
+	"math"
 	"slices"
 	"time"
 
+	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/filesync"
@@ -22,6 +24,9 @@ const (
 	MaxQueuedPages = 1024
 	// pageQueueTimeout sends the callers of a stalled disk to another replica.
 	pageQueueTimeout = 250 * time.Millisecond
+	// These estimate the CPU time of a page: the search of the tails and of a few files, and each byte of the result.
+	statementPageCost = 50 * time.Microsecond
+	statementByteCost = 8 * time.Nanosecond
 )
 
 // pageQueue has the ListChanges of all shards of a node.
@@ -74,22 +79,33 @@ func (s *Shard) queuePage(read passedRead) {
 	s.env.startPageJobs()
 }
 
-// startPageJobs also refuses the requests that have waited for too long.
-func (e *Env) startPageJobs() {
+// startPageJobs also refuses the requests that have waited for too long. It returns when to call it again if no job ends.
+func (e *Env) startPageJobs() (dueAt time.Duration) {
 	queue := &e.pages
 	for len(queue.waiting) > 0 {
 		first := queue.waiting[0]
-		if queue.jobCount >= MaxPageJobs && e.Now-first.queuedAt <= pageQueueTimeout {
-			return
+		delay := e.Budget.GetDelay(admission.StatementWork, e.Now)
+		hasFreeJob := queue.jobCount < MaxPageJobs
+		isExpired := e.Now-first.queuedAt > pageQueueTimeout
+		switch {
+		case !isExpired && !hasFreeJob:
+			return math.MaxInt64
+		case !isExpired && delay > 0:
+			return e.Now + delay
 		}
 		queue.waiting = slices.Delete(queue.waiting, 0, 1)
-		if queue.jobCount < MaxPageJobs {
-			first.shard.startPageJob(first.passedRead)
-		} else {
+		switch {
+		case !hasFreeJob:
 			const message = "the replica has not read the history in time: check its disk"
 			first.shard.fail(first.request, command.StatusUnavailable, command.RefusalArchiveTimeout, message)
+		case delay > 0:
+			e.Refusals++
+			first.shard.fail(first.request, command.StatusExhausted, command.RefusalOverload, "the node is overloaded: it has no spare CPU time for more calls of ListChanges")
+		default:
+			first.shard.startPageJob(first.passedRead)
 		}
 	}
+	return math.MaxInt64
 }
 
 func (s *Shard) startPageJob(read passedRead) {
@@ -101,6 +117,7 @@ func (s *Shard) startPageJob(read passedRead) {
 	source := statement.Source{Snapshot: s.machine.getStore().GetHistory().OpenSnapshot(), Indexes: &s.env.HistoryIndexes}
 	var outcome statement.Outcome
 	s.env.pages.jobCount++
+	s.env.Budget.Charge(admission.StatementWork, statementPageCost, s.env.Now)
 	s.env.Host.StartArchiveJob(&filesync.Job{
 		Kind:  filesync.JobRead,
 		Shard: id,
@@ -110,6 +127,7 @@ func (s *Shard) startPageJob(read passedRead) {
 		},
 		Finish: func() {
 			s.env.pages.jobCount--
+			s.env.Budget.Charge(admission.StatementWork, time.Duration(len(outcome.Result.Value))*statementByteCost, s.env.Now)
 			s.finishPage(read, outcome)
 			s.env.startPageJobs()
 		},

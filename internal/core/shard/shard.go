@@ -14,6 +14,7 @@ import (
 	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/coordinator"
+	"bunting.example/wqkv/internal/core/feed"
 	"bunting.example/wqkv/internal/core/filesync"
 	"bunting.example/wqkv/internal/core/historyfile"
 	"bunting.example/wqkv/internal/core/kv"
@@ -59,6 +60,9 @@ type Env struct {
 	Lookups lookup.Node
 	// HistoryIndexes serves every reader of the node's history files.
 	HistoryIndexes historyfile.IndexCache
+	FeedBatches    feed.BatchCache
+	// Budget paces the node's background work.
+	Budget admission.CPUBudget
 	// MaxTailBytes and MaxNodeTailBytes are those of engine.Options.
 	MaxTailBytes, MaxNodeTailBytes int64
 	// DataShardCount is 0 until the node has a map. Secret is for the shards that have none when this process leads them.
@@ -218,7 +222,6 @@ func (s *Shard) Tick() {
 	s.tickPayments()
 	s.advanceTransitLookups()
 	s.files.Tick()
-	s.env.feed.expireBatches(s.env.Now)
 }
 
 // Status is a copy of a shard's state.

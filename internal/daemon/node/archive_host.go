@@ -23,6 +23,7 @@ const (
 	tailBudgetMemoryDivisor = 16
 	maxTailMemoryDivisor    = 32
 	mergedFileMemoryDivisor = 64
+	feedCacheMemoryDivisor  = 16
 	// nodeTailMemoryDivisor gives Options.MaxNodeTailBytes, half of which equals the budget of the tails and as much in frozen ones.
 	nodeTailMemoryDivisor = 4
 	// minTailHeadroomFactor lets a tail grow while the previous one becomes a file.
@@ -49,6 +50,7 @@ type archiveHost struct {
 func fitArchiveOptions(options *engine.Options, memoryLimitBytes int64) {
 	options.MaxTailBytes = min(options.MaxTailBytes, memoryLimitBytes/maxTailMemoryDivisor)
 	options.MaxNodeTailBytes = min(options.MaxNodeTailBytes, memoryLimitBytes/nodeTailMemoryDivisor)
+	options.FeedCacheBytes = min(options.FeedCacheBytes, memoryLimitBytes/feedCacheMemoryDivisor)
 	files := &options.Archive
 	filterShareBytes := memoryLimitBytes / filterMemoryDivisor
 	files.FilterBytes = min(cmp.Or(files.FilterBytes, filterShareBytes), filterShareBytes)

@@ -39,6 +39,7 @@ type eventLoop struct {
 	measurements Measurements
 	keySampler   keySampler
 	usage        loopUsage
+	loopWait     loopWait
 	processUsage processUsage
 	machineUsage machineUsage
 	pacing       engine.Pacing
@@ -60,6 +61,8 @@ func (l *eventLoop) run() {
 	defer close(l.stopped)
 	// The runtime preempts this goroutine every 10 ms. Without a thread of its own, it then waits up to 4 ms for another.
 	runtime.LockOSThread()
+	l.loopWait.open()
+	defer l.loopWait.close()
 	var batch inputs
 	for isRoundDue := true; l.node.inbox.exchangeInputs(&batch); {
 		now := l.readClock()
@@ -73,6 +76,7 @@ func (l *eventLoop) run() {
 		l.sendResponses()
 		deadline = min(deadline, l.credits.runTimers())
 		l.updatePacing()
+		l.reportLoopWait()
 		l.reportUsage()
 		isRoundDue = l.waitForInputs(deadline)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -13,7 +14,7 @@ import (
 
 // ReadArchiveFile needs no replica: a node serves a file for as long as it is on its disk.
 func (s *server) ReadArchiveFile(
-	_ context.Context, request *connect.Request[wqkvv1.ReadArchiveFileRequest], stream *connect.ServerStream[wqkvv1.ArchiveFilePart],
+	ctx context.Context, request *connect.Request[wqkvv1.ReadArchiveFileRequest], stream *connect.ServerStream[wqkvv1.ArchiveFilePart],
 ) error {
 	shard, err := s.validateShard(request.Msg.Shard)
 	if err != nil {
@@ -33,6 +34,7 @@ func (s *server) ReadArchiveFile(
 			// A shortage of descriptors or memory must not make a salvage omit an intact file.
 			return newError(connect.CodeUnavailable, "shard %d: %v", shard, readErr)
 		}
+		s.node.WaitForExportBudget(ctx, time.Duration(byteCount)*fileByteCost)
 		if err := stream.Send(&wqkvv1.ArchiveFilePart{Content: buffer[:byteCount]}); err != nil || readErr != nil {
 			return err
 		}
