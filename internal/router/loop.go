@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -19,6 +20,8 @@ const (
 // An operation that starts and ends on one loop stays in one core's cache: see journal/client-cpu.md.
 type loop struct {
 	poller *poll.NestedPoller
+	// isThreadLocked belongs to the loop's goroutine.
+	isThreadLocked bool
 
 	mutex sync.Mutex
 	// queuedLinks have pending requests. A link queues itself once per frame, which bounds them.
@@ -103,8 +106,21 @@ func (l *loop) takeLinks(links []*link) []*link {
 	return links
 }
 
+// setThreadLock keeps a busy loop on one thread. One that changes threads falls tens of milliseconds behind when few
+// CPUs are idle: see journal/client-loops.md. An idle loop has no thread, since each wake-up would have to switch to it.
+func (l *loop) setThreadLock(isLocked bool) {
+	switch {
+	case isLocked && !l.isThreadLocked:
+		runtime.LockOSThread()
+	case !isLocked && l.isThreadLocked:
+		runtime.UnlockOSThread()
+	}
+	l.isThreadLocked = isLocked
+}
+
 func (r *Router) runLoop(l *loop) {
 	defer l.poller.Close()
+	defer l.setThreadLock(false)
 	defer context.AfterFunc(r.ctx, l.poller.Wake)()
 	var links []*link
 	for r.ctx.Err() == nil {
@@ -119,7 +135,9 @@ func (r *Router) runLoop(l *loop) {
 		now := r.now()
 		queuedCount := len(links)
 		links = slices.DeleteFunc(links, func(pending *link) bool { return pending.sendFrame(now) })
-		if len(links) < queuedCount && r.core.CountInFlight() >= minPacedOperations {
+		isBusy := r.core.CountInFlight() >= minPacedOperations
+		l.setThreadLock(isBusy)
+		if len(links) < queuedCount && isBusy {
 			poll.Pause(startedAt + pacedRoundInterval - r.now())
 		}
 	}
