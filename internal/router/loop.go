@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -20,8 +19,6 @@ const (
 // An operation that starts and ends on one loop stays in one core's cache: see journal/client-cpu.md.
 type loop struct {
 	poller *poll.NestedPoller
-	// isThreadLocked belongs to the loop's goroutine.
-	isThreadLocked bool
 
 	mutex sync.Mutex
 	// queuedLinks have pending requests. A link queues itself once per frame, which bounds them.
@@ -106,21 +103,8 @@ func (l *loop) takeLinks(links []*link) []*link {
 	return links
 }
 
-// setThreadLock keeps a busy loop on one thread. One that changes threads falls tens of milliseconds behind when few
-// CPUs are idle: see journal/client-loops.md. An idle loop has no thread, since each wake-up would have to switch to it.
-func (l *loop) setThreadLock(isLocked bool) {
-	switch {
-	case isLocked && !l.isThreadLocked:
-		runtime.LockOSThread()
-	case !isLocked && l.isThreadLocked:
-		runtime.UnlockOSThread()
-	}
-	l.isThreadLocked = isLocked
-}
-
 func (r *Router) runLoop(l *loop) {
 	defer l.poller.Close()
-	defer l.setThreadLock(false)
 	defer context.AfterFunc(r.ctx, l.poller.Wake)()
 	var links []*link
 	for r.ctx.Err() == nil {
@@ -135,9 +119,7 @@ func (r *Router) runLoop(l *loop) {
 		now := r.now()
 		queuedCount := len(links)
 		links = slices.DeleteFunc(links, func(pending *link) bool { return pending.sendFrame(now) })
-		isBusy := r.core.CountInFlight() >= minPacedOperations
-		l.setThreadLock(isBusy)
-		if len(links) < queuedCount && isBusy {
+		if len(links) < queuedCount && r.core.CountInFlight() >= minPacedOperations {
 			poll.Pause(startedAt + pacedRoundInterval - r.now())
 		}
 	}
