@@ -2,9 +2,10 @@
 # Runs `wqkv bench` against a temporary seven-node cluster, and adds the CPU time per operation of the
 # servers and of the client, and the servers' peak memory and disk use, to its figures. Needs Linux and jq.
 #
-#   [DEV_FLAGS=...] [CPUS_PER_NODE=3] [AT_SECOND_30='command'] bench/run-local.sh WQKV_BINARY [bench flags]
+#   [DEV_FLAGS=...] [CPUS_PER_NODE=3 [GENERATOR_CPUS=21-30]] [AT_SECOND_30='command'] bench/run-local.sh WQKV_BINARY [bench flags]
 #
-# CPUS_PER_NODE gives each node that many CPUs of its own, from CPU 0, and the generator the rest.
+# CPUS_PER_NODE gives each node that many CPUs of its own, from CPU 0, and the generator GENERATOR_CPUS or the rest.
+# Omit a CPU that takes the disk's interrupts: a loop of the generator falls behind there.
 # AT_SECOND_n runs in the background after second n, with WQKV and WQKV_ENDPOINTS set.
 set -euo pipefail
 export WQKV=$1
@@ -30,7 +31,7 @@ if [ -n "${CPUS_PER_NODE:-}" ]; then
     taskset -acp "$first_cpu-$((first_cpu + CPUS_PER_NODE - 1))" "$pid" >/dev/null
     first_cpu=$((first_cpu + CPUS_PER_NODE))
   done
-  taskset -cp "$first_cpu-$(($(nproc --all) - 1))" $$ >/dev/null
+  taskset -cp "${GENERATOR_CPUS:-$first_cpu-$(($(nproc --all) - 1))}" $$ >/dev/null
 fi
 
 sum_proc_fields() { for pid in $pids; do cat "/proc/$pid/$1" 2>/dev/null || true; done | awk "$2 END {print sum + 0}"; }
