@@ -4,5 +4,8 @@ package client
 func (c *Client) CountQueuedUpdates(key string) int {
 	c.updateMutex.Lock()
 	defer c.updateMutex.Unlock()
-	return len(c.updateQueues[key].calls)
+	if queue := c.updateQueues[key]; queue != nil {
+		return len(queue.calls)
+	}
+	return 0
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
@@ -20,16 +21,21 @@ type UpdateFunc func(value []byte, found bool) ([]byte, error)
 // maxQueuedUpdates bounds the callers that wait on one key.
 const maxQueuedUpdates = 1 << 16
 
-// updateQueue holds the calls that have not yet joined a batch. It is guarded by Client.updateMutex.
-type updateQueue struct{ calls []*updateCall }
+type updateQueue struct {
+	// calls have not yet joined a batch. Client.updateMutex guards them.
+	calls []*updateCall
+	// isContended means that the calls wait for the turns of other clients, or behind a backlog, and not only for the cluster.
+	isContended atomic.Bool
+}
 
 // updateCall is one caller of Update.
 type updateCall struct {
-	key      string
-	metadata string
-	update   UpdateFunc
-	deadline time.Time
-	done     chan struct{}
+	key       string
+	metadata  string
+	update    UpdateFunc
+	startedAt time.Time
+	deadline  time.Time
+	done      chan struct{}
 
 	// mutex is held while update runs. The fields below are final once isFinished is set.
 	mutex      sync.Mutex
@@ -56,7 +62,8 @@ func (p updatePanic) Error() string { return fmt.Sprint("the update function pan
 // to be real. ErrUnknown means that the call ended while its write was
 // unresolved: pass the Request of the [Error] to [Client.Resolve], and
 // repeat the Update only if the outcome is rejected or canceled. With any other
-// error the change is never applied.
+// error the change is never applied. A call that waits behind others for too long
+// gets ErrResourceExhausted.
 func (c *Client) Update(ctx context.Context, key string, update UpdateFunc) (Entry, error) {
 	return c.UpdateWithMetadata(ctx, key, "", update)
 }
@@ -69,12 +76,14 @@ func (c *Client) UpdateWithMetadata(ctx context.Context, key, metadata string, u
 		ctx, cancel = context.WithTimeout(ctx, c.timeout)
 		defer cancel()
 	}
-	call := &updateCall{key: key, metadata: metadata, update: update, done: make(chan struct{})}
+	call := &updateCall{key: key, metadata: metadata, update: update, startedAt: time.Now(), done: make(chan struct{})}
 	call.deadline, _ = ctx.Deadline()
 	if ctx.Err() == nil {
-		if err := c.enqueueUpdate(key, call); err != nil {
+		queue, err := c.enqueueUpdate(key, call)
+		if err != nil {
 			return Entry{}, err
 		}
+		queue.waitUntilRefusalTime(ctx, call)
 	}
 	select {
 	case <-call.done:
@@ -90,11 +99,25 @@ func (c *Client) UpdateWithMetadata(ctx context.Context, key, metadata string, u
 	return call.entry, nil
 }
 
-func (c *Client) enqueueUpdate(key string, call *updateCall) error {
+// waitUntilRefusalTime returns earlier if call or ctx ends. The merger cannot refuse call, since it may be waiting for a turn.
+func (q *updateQueue) waitUntilRefusalTime(ctx context.Context, call *updateCall) {
+	timer := time.NewTimer(time.Until(call.getRefusalTime()))
+	defer timer.Stop()
+	select {
+	case <-call.done:
+	case <-ctx.Done():
+	case <-timer.C:
+		if q.isContended.Load() {
+			call.refuse()
+		}
+	}
+}
+
+func (c *Client) enqueueUpdate(key string, call *updateCall) (*updateQueue, error) {
 	c.updateMutex.Lock()
 	defer c.updateMutex.Unlock()
 	if c.isClosed() {
-		return errClosed
+		return nil, errClosed
 	}
 	queue := c.updateQueues[key]
 	if queue == nil {
@@ -103,11 +126,16 @@ func (c *Client) enqueueUpdate(key string, call *updateCall) error {
 		merger := &updateMerger{client: c, key: key, queue: queue}
 		c.updaters.Go(merger.run)
 	}
+	// Calls that have ended during the wait for a turn would leave no room for those that can use it.
+	for len(queue.calls) > 0 && queue.calls[0].hasEnded() {
+		queue.calls[0] = nil
+		queue.calls = queue.calls[1:]
+	}
 	if len(queue.calls) >= maxQueuedUpdates {
-		return &Error{Class: ErrResourceExhausted, Message: fmt.Sprintf("%d updates already wait on this key", maxQueuedUpdates)}
+		return nil, &Error{Class: ErrResourceExhausted, Message: fmt.Sprintf("%d updates already wait on this key", maxQueuedUpdates)}
 	}
 	queue.calls = append(queue.calls, call)
-	return nil
+	return queue, nil
 }
 
 var errClosed = &Error{Class: ErrUnavailable, Message: "the client is closed"}
@@ -125,15 +153,23 @@ func (u *updateCall) fail(failure *Error) {
 	})
 }
 
-// modify runs change under the mutex and returns true, unless the call has finished.
-func (u *updateCall) modify(change func()) bool {
+// modify runs change under the mutex, unless the call has finished.
+func (u *updateCall) modify(change func()) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if u.isFinished {
+	if !u.isFinished {
+		change()
+	}
+}
+
+// hasEnded does not wait for a running function.
+func (u *updateCall) hasEnded() bool {
+	select {
+	case <-u.done:
+		return true
+	default:
 		return false
 	}
-	change()
-	return true
 }
 
 func (u *updateCall) finishLocked() {

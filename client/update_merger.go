@@ -9,6 +9,8 @@ package client
 //     and its callers have been told ErrUnknown.
 //   - A function's error is reported only when the batch commits, or when the
 //     batch writes nothing on a base that a read confirmed after the batch formed.
+//   - A request for a turn outlives its callers, so a Client has one position in the leader's queue. Later
+//     calls use the turn, and without any the merger ends it at once: an unused turn would delay all others.
 //
 // The base comes from one replica, with no quorum, in a turn that the leader grants: the write checks it.
 
@@ -34,6 +36,10 @@ const (
 	// with each rejection, up to maxEvaluationHalvings times, and doubles with each success.
 	maxEvaluationTime     = 64 * time.Millisecond
 	maxEvaluationHalvings = 4
+	// The time also halves with each turnWaitPerHalving that the turn was awaited, so that many clients all get one soon.
+	turnWaitPerHalving = 125 * time.Millisecond
+	// turnWaitTimeout exceeds the time within which a leader answers a TurnWait.
+	turnWaitTimeout = 6 * time.Second
 )
 
 type updateMerger struct {
@@ -50,6 +56,11 @@ type updateMerger struct {
 	// timeoutCount counts the attempts that have timed out since the last write with an outcome.
 	timeoutCount           int
 	evaluationHalvingCount int
+	// turnWait is how long the latest turn was awaited.
+	turnWait time.Duration
+	backlog  updateBacklog
+	// hasDeferredCalls means that the batch leaves out a call that was waiting when it formed.
+	hasDeferredCalls bool
 }
 
 // run continues on a new goroutine if an update function ends this one, as t.Fatal does.
@@ -75,6 +86,7 @@ func (m *updateMerger) commitBatches() {
 			continue
 		}
 		if !m.collectBatch() { // callers may have come and gone during the wait
+			m.releaseTurn()
 			return
 		}
 		if m.commitChanges() {
@@ -90,9 +102,10 @@ func (m *updateMerger) commitBatches() {
 // collectBatch adds the queued calls to the unfinished ones, up to the first with other metadata.
 // If there are none, it retires the queue.
 func (m *updateMerger) collectBatch() bool {
-	m.removeFinished()
+	m.batch = m.dropOverdueCalls(m.batch)
 	m.client.updateMutex.Lock()
 	defer m.client.updateMutex.Unlock()
+	m.queue.calls = m.dropOverdueCalls(m.queue.calls)
 	if len(m.batch) == 0 && len(m.queue.calls) > 0 {
 		m.metadata = m.queue.calls[0].metadata
 	}
@@ -102,14 +115,22 @@ func (m *updateMerger) collectBatch() bool {
 	}
 	m.batch = append(m.batch, m.queue.calls[:count]...)
 	m.queue.calls = slices.Delete(m.queue.calls, 0, count)
+	m.hasDeferredCalls = len(m.queue.calls) > 0
 	if len(m.batch) == 0 {
 		delete(m.client.updateQueues, m.key)
 	}
 	return len(m.batch) > 0
 }
 
-func (m *updateMerger) removeFinished() {
-	m.batch = slices.DeleteFunc(m.batch, func(call *updateCall) bool { return !call.modify(func() {}) })
+// dropOverdueCalls refuses those of calls that have waited too long behind others, and returns the unfinished ones.
+func (m *updateMerger) dropOverdueCalls(calls []*updateCall) []*updateCall {
+	isContended, now := m.queue.isContended.Load(), time.Now()
+	return slices.DeleteFunc(calls, func(call *updateCall) bool {
+		if isContended && m.backlog.mustRefuse(call, now) {
+			call.refuse()
+		}
+		return call.hasEnded()
+	})
 }
 
 // buildContext returns a context that ends at the batch's earliest deadline, so
@@ -126,17 +147,40 @@ func (m *updateMerger) buildContext() (context.Context, context.CancelFunc) {
 // takeTurn sets the base, and reports whether it could.
 func (m *updateMerger) takeTurn() bool {
 	isBusy, isRead := m.readBase(command.TurnTry)
+	m.turnWait = 0
 	if isBusy {
+		m.queue.isContended.Store(true)
+		startTime := time.Now()
 		_, isRead = m.readBase(command.TurnWait)
+		m.turnWait = time.Since(startTime)
+	}
+	if !isRead {
+		m.queue.isContended.Store(false)
 	}
 	return isRead
 }
 
+// releaseTurn ends a turn that no call is left to use. If that fails, the turn times out.
+func (m *updateMerger) releaseTurn() {
+	request := m.buildTurnRequest(command.TurnEnd)
+	m.client.router.Submit(m.client.router.FindShard(request.Key), request, time.Now().Add(minAttemptTimeout), func(*command.Result) {})
+}
+
+func (m *updateMerger) buildTurnRequest(step command.TurnStep) *command.Command {
+	return &command.Command{Kind: command.Turn, Key: []byte(m.key), Turn: command.TurnArguments{Step: step}}
+}
+
+func (m *updateMerger) buildTurnContext(step command.TurnStep) (context.Context, context.CancelFunc) {
+	if step == command.TurnWait {
+		return context.WithTimeout(context.Background(), turnWaitTimeout)
+	}
+	return m.buildContext()
+}
+
 func (m *updateMerger) readBase(step command.TurnStep) (isBusy, isRead bool) {
-	ctx, cancel := m.buildContext()
+	ctx, cancel := m.buildTurnContext(step)
 	defer cancel()
-	request := command.Command{Kind: command.Turn, Key: []byte(m.key), Turn: command.TurnArguments{Step: step}}
-	result, err := m.client.router.Do(ctx, &request)
+	result, err := m.client.router.Do(ctx, m.buildTurnRequest(step))
 	if failure, isFailure := errors.AsType[*Error](convertError(err)); isFailure {
 		m.handleFailure(ctx, failure)
 		return false, false
@@ -170,7 +214,9 @@ func (m *updateMerger) commitChanges() bool {
 // that changes the value as pending on id. The calls that it has no time for return to the queue.
 func (m *updateMerger) evaluateBatch(id RequestID) (value []byte, hasChange bool) {
 	value, found := m.base.Value, m.base.Found
-	deadline := time.Now().Add(maxEvaluationTime >> m.evaluationHalvingCount)
+	defer m.recordBacklog()
+	halvingCount := min(max(m.evaluationHalvingCount, int(m.turnWait/turnWaitPerHalving)), maxEvaluationHalvings)
+	deadline := time.Now().Add(min(maxEvaluationTime>>halvingCount, m.batch[0].getCommitMargin()/2))
 	for index, call := range m.batch {
 		if index > 0 && time.Now().After(deadline) {
 			m.requeueFrom(index)
@@ -208,6 +254,19 @@ func (m *updateMerger) requeueFrom(index int) {
 	defer m.client.updateMutex.Unlock()
 	m.queue.calls = slices.Insert(m.queue.calls, 0, m.batch[index:]...)
 	m.batch = slices.Delete(m.batch, index, len(m.batch))
+	m.hasDeferredCalls = true
+}
+
+// recordBacklog follows the evaluation of a batch.
+func (m *updateMerger) recordBacklog() {
+	m.queue.isContended.Store(m.hasDeferredCalls)
+	callCount := 0
+	if m.hasDeferredCalls {
+		m.client.updateMutex.Lock()
+		callCount = len(m.queue.calls)
+		m.client.updateMutex.Unlock()
+	}
+	m.backlog.recordTurn(callCount, m.batch[0], time.Now())
 }
 
 // commit sends request until its outcome is known or no caller waits for it.
@@ -230,7 +289,7 @@ func (m *updateMerger) commit(request *command.Command) {
 		if !isUncertain {
 			return
 		}
-		m.removeFinished()
+		m.batch = slices.DeleteFunc(m.batch, (*updateCall).hasEnded)
 	}
 }
 

@@ -43,11 +43,22 @@ func (e *Engine) startRequest(request *Request) {
 		command.SetEncodedFlags(body, flags|command.FlagSmallOutcome)
 		defer command.SetEncodedFlags(body, flags)
 	}
-	target.Submit(ticket, request.KeyHash, request.Deadline, body)
+	if kind == command.Turn {
+		target.SubmitTurn(ticket, request.KeyHash, request.Deadline, body, request.Client)
+	} else {
+		target.Submit(ticket, request.KeyHash, request.Deadline, body)
+	}
 	if kind.IsRead() && kind != command.Turn {
 		e.noteRead(target)
 	} else {
 		e.markDirty(target)
+	}
+}
+
+// DropTurnWaiters follows the end of the connection of client, whose callers can no longer use a turn.
+func (e *Engine) DropTurnWaiters(client ClientID) {
+	for _, hosted := range e.shardList {
+		hosted.DropTurnWaiters(client)
 	}
 }
 

@@ -29,18 +29,21 @@ type request struct {
 	deadline time.Duration
 }
 
-// Submit starts a validated, encoded command. Host.Respond is called exactly once for ticket. deadline is the caller's, or 0.
-func (s *Shard) Submit(ticket Ticket, keyHash uint64, deadline time.Duration, body []byte) {
+func (s *Shard) admitRequest(ticket Ticket, keyHash uint64, deadline time.Duration, body []byte) request {
 	admitted := request{ticket: ticket, keyHash: keyHash, sizeBytes: int32(len(body)), weight: RequestWeight, receivedAt: s.env.Now, deadline: deadline}
 	if command.PeekKind(body) == command.Get {
 		admitted.weight = 1
 	}
 	s.addPending(1, admitted)
+	return admitted
+}
+
+// Submit starts a validated, encoded command other than a Turn. Host.Respond is called exactly once for ticket. deadline is the caller's, or 0.
+func (s *Shard) Submit(ticket Ticket, keyHash uint64, deadline time.Duration, body []byte) {
+	admitted := s.admitRequest(ticket, keyHash, deadline, body)
 	switch {
 	case !s.IsAvailable():
 		s.redirect(admitted, 0)
-	case command.PeekKind(body) == command.Turn:
-		s.submitTurn(admitted, body)
 	case command.PeekKind(body) == command.ListChanges:
 		s.submitListChanges(admitted, body)
 	case command.PeekKind(body).IsRead():

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -33,7 +34,7 @@ type turnQueue struct {
 	endsAt time.Duration
 	// startedAt is the start of the last turn, and completedAt the last end of one before its timeout.
 	startedAt, completedAt time.Duration
-	waiters                []queuedWrite
+	waiters                []turnWaiter
 	// baseDigest is that of the open turn's base. It is zero if the Put of this turn should not be predicted to succeed.
 	baseDigest command.ValueDigest
 	// value is the key's predicted value after the entry at valueIndex, which is zero without a prediction.
@@ -42,6 +43,12 @@ type turnQueue struct {
 	// awaitedIndex, unless zero, is an entry of unknown effect that must be applied before the next turn.
 	awaitedIndex uint64
 	turnHistory
+}
+
+// turnWaiter is dropped when its deadline passes or its connection ends, since an unused turn would delay all others.
+type turnWaiter struct {
+	queuedWrite
+	client admission.FlowID
 }
 
 func (s *Shard) findTurnQueue(keyHash uint64) *turnQueue {
@@ -53,9 +60,13 @@ func (s *Shard) findTurnQueue(keyHash uint64) *turnQueue {
 	return nil
 }
 
-func (s *Shard) submitTurn(admitted request, body []byte) {
+// SubmitTurn is Submit for a Turn that has arrived on the connection client.
+func (s *Shard) SubmitTurn(ticket Ticket, keyHash uint64, deadline time.Duration, body []byte, client admission.FlowID) {
+	admitted := s.admitRequest(ticket, keyHash, deadline, body)
 	queue, step := s.findTurnQueue(admitted.keyHash), command.PeekTurnStep(body)
 	switch {
+	case !s.IsAvailable():
+		s.redirect(admitted, 0)
 	case step == command.TurnEnd:
 		if queue != nil {
 			queue.completeTurn(s.env.Now)
@@ -70,10 +81,27 @@ func (s *Shard) submitTurn(admitted request, body []byte) {
 		s.env.result = command.Result{Status: command.StatusRejected}
 		s.respond(admitted)
 	case queue == nil:
-		s.turnQueues = append(s.turnQueues, turnQueue{keyHash: admitted.keyHash, waiters: []queuedWrite{{admitted, slices.Clone(body)}}})
+		s.turnQueues = append(s.turnQueues, turnQueue{keyHash: admitted.keyHash, waiters: []turnWaiter{{queuedWrite{admitted, slices.Clone(body)}, client}}})
 	default:
-		queue.waiters = append(queue.waiters, queuedWrite{admitted, slices.Clone(body)})
+		queue.waiters = append(queue.waiters, turnWaiter{queuedWrite{admitted, slices.Clone(body)}, client})
 	}
+}
+
+// DropTurnWaiters refuses the callers of client that wait for a turn.
+func (s *Shard) DropTurnWaiters(client admission.FlowID) {
+	for index := range s.turnQueues {
+		queue := &s.turnQueues[index]
+		queue.waiters = slices.DeleteFunc(queue.waiters, func(waiter turnWaiter) bool {
+			if waiter.client == client {
+				s.refuseTurn(waiter)
+			}
+			return waiter.client == client
+		})
+	}
+}
+
+func (s *Shard) refuseTurn(waiter turnWaiter) {
+	s.fail(waiter.request, command.StatusExhausted, command.RefusalOverload, "the key is overloaded: the caller has waited too long for its turn")
 }
 
 func (queue *turnQueue) isBusy(now time.Duration) bool {
@@ -147,6 +175,10 @@ func (s *Shard) advanceTurns() {
 			} else {
 				s.redirect(queue.waiters[0].request, s.GetLeader())
 			}
+			queue.waiters = queue.waiters[1:]
+		}
+		for len(queue.waiters) > 0 && queue.waiters[0].deadline != 0 && s.env.Now >= queue.waiters[0].deadline {
+			s.refuseTurn(queue.waiters[0])
 			queue.waiters = queue.waiters[1:]
 		}
 		if len(queue.waiters) > 0 && s.env.Now >= queue.endsAt {
