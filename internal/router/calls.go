@@ -47,6 +47,11 @@ func (r *Router) RefuseRequest(request *command.Command, status command.Status, 
 	return r.core.Refuse(request, status, refusal, message)
 }
 
+// HasUnknownWrite is false if RefuseRequest would return its status for every write of key.
+func (r *Router) HasUnknownWrite(key []byte) bool {
+	return r.core.HasUnknownWrite(command.HashKey(key))
+}
+
 // FindShard returns the shard that owns key. Without a map it returns a shard
 // on which operations fail as unavailable.
 func (r *Router) FindShard(key []byte) quorum.ShardID {

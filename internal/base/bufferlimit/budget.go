@@ -68,8 +68,11 @@ func (a *Account) Reserve(sizeBytes int) bool {
 }
 
 // HasSpareCapacity reports whether optional buffers may grow without causing the refusal of necessary ones.
-func (a *Account) HasSpareCapacity() bool {
-	return a.budget.GetStats().UsedBytes < a.budget.limitBytes/4
+func (a *Account) HasSpareCapacity() bool { return a.HasSpareCapacityFor(0) }
+
+// HasSpareCapacityFor is HasSpareCapacity after a growth by sizeBytes.
+func (a *Account) HasSpareCapacityFor(sizeBytes int) bool {
+	return a.budget.GetStats().UsedBytes+sizeBytes < a.budget.limitBytes/4
 }
 
 // Charge is Reserve for memory that is already allocated and cannot be refused.

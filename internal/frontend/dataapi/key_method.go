@@ -18,8 +18,10 @@ import (
 
 // keyMethod is a method of wqkv.v1.KV that is one command to one shard.
 type keyMethod struct {
-	name          string
-	role          security.Role
+	name string
+	role security.Role
+	// isSettling is that of the kind of its commands.
+	isSettling    bool
 	newRequest    func() proto.Message
 	buildCommand  func(proto.Message) (command.Command, error)
 	buildResponse func(*command.Result) proto.Message
@@ -52,6 +54,11 @@ func defineMethod[Request, Response any, RequestPointer messagePointer[Request],
 			return response.(ResponsePointer), nil
 		}, options)
 	}
+	return method
+}
+
+func markSettling(method *keyMethod) *keyMethod {
+	method.isSettling = true
 	return method
 }
 
@@ -144,12 +151,19 @@ func (s *Service) execute(ctx context.Context, method *keyMethod, request proto.
 // buildUnaryHandler serves plain gRPC without a goroutine: the router's callback sends the response.
 func (s *Service) buildUnaryHandler(method *keyMethod, from caller) h2server.UnaryHandler {
 	return func(call *h2server.Call, message []byte) {
+		isOverdue := call.ClassifyLateness().MustRefuse(method.isSettling)
+		if isOverdue {
+			if failed := s.refuseEncoded(method, message); failed != nil {
+				call.Fail(failed.getGRPCStatus())
+				return
+			}
+		}
 		request := method.newRequest()
 		if err := decodeRequest(message, request); err != nil {
 			failCall(call, err)
 			return
 		}
-		if call.IsOverdue() {
+		if isOverdue {
 			if parsed, err := method.parseCommand(request); err == nil {
 				call.Fail(s.refuseCommand(method, &parsed, &overdueRefusal).getGRPCStatus())
 				return

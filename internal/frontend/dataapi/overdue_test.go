@@ -2,7 +2,6 @@ package dataapi
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -23,19 +22,19 @@ import (
 
 func TestStreamRefusesAnOverdueOperation(t *testing.T) {
 	const timeout = 5 * time.Second
-	for readDelay, expected := range map[time.Duration]*refusal{0: nil, time.Second: &overdueRefusal} {
+	for lateness, expected := range map[h2server.Lateness]*refusal{h2server.Timely: nil, h2server.Late: &overdueRefusal} {
 		stream, now := &operationStream{window: newStreamWindow()}, time.UnixMilli(0)
 		stream.window.takeShare(stream.window.getFlow(flowID{}), &queuedOperation{encoded: make([]byte, minActiveBytes)}, now)
-		share, refused := stream.admitOperation(flowID{}, queuedOperation{messageTiming: &messageTiming{now, now.Add(timeout), timeout, readDelay}})
+		share, refused := stream.admitOperation(flowID{}, queuedOperation{messageTiming: &messageTiming{now, now.Add(timeout), timeout, lateness}})
 		if isStarted := share.flow != nil; refused != expected || isStarted != (expected == nil) {
-			t.Errorf("with readDelay %v the share is %v and the refusal %v, expected refusal %v", readDelay, share, refused, expected)
+			t.Errorf("with lateness %v the share is %v and the refusal %v, expected refusal %v", lateness, share, refused, expected)
 		}
 	}
 }
 
-// The caller acknowledges no PING, and each call occupies the connection's reader for at least a millisecond.
+// Each call occupies the connection's reader for at least a millisecond, so the last ones wait for over twice their timeout.
 func TestOverdueUnaryCallIsRefused(t *testing.T) {
-	const callCount, timelyCallCount = 600, 500 // Calls are overdue from the 512th.
+	const callCount = 600
 	f, handledCalls := newFixture(t, security.RoleRead), make(chan struct{}, callCount)
 	var refusalCount atomic.Int64
 	f.service.config.ObserveCall = func(_, code string, _ time.Duration) {
@@ -60,23 +59,25 @@ func TestOverdueUnaryCallIsRefused(t *testing.T) {
 	requireNoError(t, err)
 	defer connection.Close()
 	go io.Copy(io.Discard, connection) //nolint:errcheck // Close ends it.
-	framer := http2.NewFramer(connection, nil)
-	_, err = io.WriteString(connection, http2.ClientPreface)
-	requireNoError(t, errors.Join(err, framer.WriteSettings()))
+	frames := bytes.NewBufferString(http2.ClientPreface)
+	framer := http2.NewFramer(frames, nil)
+	requireNoError(t, framer.WriteSettings())
 	var headers bytes.Buffer
 	encoder, message := hpack.NewEncoder(&headers), mustMarshal(&wqkvv1.GetRequest{Key: "k"})
 	for index := range uint32(callCount) {
 		headers.Reset()
 		for _, field := range [][2]string{
-			{":method", "POST"}, {":scheme", "http"}, {":authority", "localhost"}, {":path", formatProcedure("Get")}, {"content-type", "application/grpc"}, {"grpc-timeout", "2S"},
+			{":method", "POST"}, {":scheme", "http"}, {":authority", "localhost"}, {":path", formatProcedure("Get")}, {"content-type", "application/grpc"}, {"grpc-timeout", "250m"},
 		} {
 			requireNoError(t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
 		}
 		requireNoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*index + 1, BlockFragment: headers.Bytes(), EndHeaders: true}))
 		requireNoError(t, framer.WriteData(2*index+1, true, append([]byte{0, 0, 0, 0, byte(len(message))}, message...)))
-		if <-handledCalls; index < timelyCallCount && refusalCount.Load() > 0 {
-			t.Fatalf("a call was refused by index %d, expected none before %d", index, timelyCallCount)
-		}
+	}
+	_, err = frames.WriteTo(connection)
+	requireNoError(t, err)
+	for range callCount {
+		<-handledCalls
 	}
 	if refusalCount.Load() == 0 {
 		t.Errorf("none of %d calls was refused, expected resource_exhausted for the overdue ones", callCount)

@@ -179,12 +179,13 @@ func (s *operationStream) receiveOperations(ctx context.Context, call *bidiStrea
 			return connect.NewError(connect.CodeInvalidArgument, err)
 		}
 		timing := &messageTiming{arrivedAt: time.Now(), timeout: request.Timeout.AsDuration()}
-		timing.readDelay = timing.arrivedAt.Sub(h2server.GetArrivalTime(ctx))
+		var receivedAt time.Time
+		receivedAt, timing.lateness = h2server.ClassifyMessage(ctx, timing.timeout, timing.arrivedAt)
 		deadline := getDeadline(ctx)
 		if request.Timeout != nil && timing.timeout <= 0 {
 			return newError(connect.CodeInvalidArgument, "timeout is %v, expected a positive duration", timing.timeout)
-		} else if timing.timeout > 0 && (deadline.IsZero() || timing.timeout < deadline.Sub(timing.arrivedAt)) {
-			deadline = timing.arrivedAt.Add(timing.timeout)
+		} else if timing.timeout > 0 && (deadline.IsZero() || timing.timeout < deadline.Sub(receivedAt)) {
+			deadline = receivedAt.Add(timing.timeout)
 		}
 		timing.deadline = ComputeDeadline(timing.arrivedAt, deadline, s.service.config.Timeout)
 		// The decoded message replaces the upload, which compression can make a thousand times smaller.

@@ -22,7 +22,7 @@ func (s *operationStream) admitOperation(id flowID, operation queuedOperation) (
 	switch {
 	case s.isClosed || !s.drainDeadline.IsZero() && operation.arrivedAt.After(s.drainDeadline):
 		return windowShare{}, &drainRefusal
-	case s.window.shedOperation(operation.messageTiming):
+	case s.window.shedOperation(operation.messageTiming, id.isSettling):
 		return windowShare{}, &overdueRefusal
 	case s.window.canStart(flow):
 		return s.window.takeShare(flow, &operation, operation.arrivedAt), nil
@@ -33,6 +33,13 @@ func (s *operationStream) admitOperation(id flowID, operation queuedOperation) (
 	s.window.enqueueOperation(flow, operation)
 	s.startServingBacklog(operation.arrivedAt)
 	return windowShare{}, nil
+}
+
+// shedOperation is the first step of admitOperation, for an operation that settles nothing and has not been decoded.
+func (s *operationStream) shedOperation(timing *messageTiming) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.window.shedOperation(timing, false)
 }
 
 // deferOperation takes an operation for which the router has no room. In the backlog it stops the receiver, as it does beside a full window.

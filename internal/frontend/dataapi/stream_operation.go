@@ -52,6 +52,9 @@ func (s *operationStarter) startOperations(operations [][]byte, timing *messageT
 	s.extendTurn() // An empty message is work too.
 	for _, encoded := range operations {
 		s.extendTurn()
+		if timing.lateness != h2server.Timely && s.stream.shedOperation(timing) && s.stream.refuseEncoded(encoded) {
+			continue
+		}
 		operation, request, err := s.decodeOperation(encoded)
 		if err != nil {
 			s.stream.queueError(operation.id, windowShare{}, err)
@@ -101,6 +104,19 @@ func (s *operationStarter) decodeOperation(encoded []byte) (streamOperation, com
 	}
 	request, invalid := method.parseCommand(s.requests[field])
 	return operation, request, invalid
+}
+
+// refuseEncoded reports whether it has refused an overdue StreamOperation without decoding its request.
+func (s *operationStream) refuseEncoded(encoded []byte) bool {
+	operation, err := parseOperation(encoded)
+	if err != nil || streamMethods[operation.methodField].role > security.RoleRead && !s.canWrite {
+		return false
+	}
+	failed := s.service.refuseEncoded(streamMethods[operation.methodField], operation.request)
+	if failed != nil {
+		s.queueResult(operation.id, errorField, failed.getStreamError(), windowShare{})
+	}
+	return failed != nil
 }
 
 func (s *operationStream) refuseOperation(operation streamOperation, request *command.Command, cause *refusal) {

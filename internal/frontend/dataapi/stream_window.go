@@ -12,6 +12,7 @@ import (
 
 	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/frontend/h2server"
 )
 
 const (
@@ -80,8 +81,8 @@ type messageTiming struct {
 	arrivedAt, deadline time.Time
 	// timeout is the message's own, or zero.
 	timeout time.Duration
-	// readDelay is how long the message was unread before arrivedAt.
-	readDelay time.Duration
+	// lateness is from the time for which the message was unread before arrivedAt.
+	lateness h2server.Lateness
 }
 
 // isExpired leaves a queued operation half of its time. One that starts later would cost as much, and probably end as unknown.
@@ -246,15 +247,13 @@ func (w *streamWindow) isOverloaded(timeout time.Duration, now time.Time) bool {
 	return timeout > 0 && (now.Sub(w.overloadedAt) < admission.BurstDelay || !w.fullSince.IsZero() && now.Sub(w.fullSince) >= timeout/burstDivisor)
 }
 
-// shedOperation reports whether to refuse an operation so that the receiver catches up. A server without spare CPU time
-// leaves the backlog with the caller and never fills the window. Only the end of that backlog is seen, so half the usual delay counts.
-func (w *streamWindow) shedOperation(timing *messageTiming) bool {
-	isLate := timing.timeout > 0 && timing.readDelay >= admission.OverloadDelay && w.responsive.activeBytes >= minActiveBytes &&
-		(timing.readDelay >= timing.timeout/burstDivisor/2 || w.isOverloaded(timing.timeout, timing.arrivedAt))
-	if isLate {
+// shedOperation reports whether to refuse an operation so that the receiver catches up. A server without spare CPU time never fills the window.
+func (w *streamWindow) shedOperation(timing *messageTiming, isSettling bool) bool {
+	isShed := timing.lateness.MustRefuse(isSettling) && (timing.lateness == h2server.Expired || w.responsive.activeBytes >= minActiveBytes)
+	if isShed {
 		w.overloadedAt = timing.arrivedAt
 	}
-	return isLate
+	return isShed
 }
 
 // canReceive reports whether to read the message after one with timeout.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/frontend/h2server"
 )
 
 // windowLoad is an open loop on one stream, in virtual time, with one message per millisecond.
@@ -109,25 +110,23 @@ func TestOverloadedStreamRefusesOnlyMessagesWithATimeout(t *testing.T) {
 }
 
 func TestLateStreamShedsUntilItHasCaughtUp(t *testing.T) {
-	const timeout = 5 * time.Second
 	w, now := newStreamWindow(), time.UnixMilli(0)
-	isShed := func(timeout, readDelay time.Duration) bool {
-		return w.shedOperation(&messageTiming{arrivedAt: now, timeout: timeout, readDelay: readDelay})
+	isShed := func(lateness h2server.Lateness, isSettling bool) bool {
+		return w.shedOperation(&messageTiming{arrivedAt: now, timeout: 5 * time.Second, lateness: lateness}, isSettling)
 	}
 	for w.usedBytes < minActiveBytes {
-		if isShed(timeout, time.Second) {
-			t.Fatalf("an operation was shed with %d bytes in progress", w.usedBytes)
+		if isShed(h2server.Late, false) || !isShed(h2server.Expired, false) {
+			t.Fatalf("with %d bytes in progress, expected that only an expired operation is shed", w.usedBytes)
 		}
 		w.takeShare(w.getFlow(flowID{}), &queuedOperation{}, now)
 	}
 	for index, step := range []struct {
-		timeout, readDelay time.Duration
-		isShed             bool
+		lateness           h2server.Lateness
+		isSettling, isShed bool
 	}{
-		{0, time.Second, false}, {timeout, 100 * time.Millisecond, false}, {timeout, 400 * time.Millisecond, true},
-		{timeout, 100 * time.Millisecond, true}, {timeout, time.Millisecond, false},
+		{h2server.Timely, false, false}, {h2server.Late, false, true}, {h2server.Late, true, false}, {h2server.Expired, true, true}, {h2server.Timely, false, false},
 	} {
-		if isShed(step.timeout, step.readDelay) != step.isShed {
+		if isShed(step.lateness, step.isSettling) != step.isShed {
 			t.Errorf("step %d did not match %+v", index, step)
 		}
 	}

@@ -2,11 +2,10 @@ package h2server
 
 import (
 	"context"
-	"slices"
 	"time"
 )
 
-// minArrivalBytes bounds the arrivals of a stream, whose window bounds the bytes.
+// minArrivalBytes bounds the arrivals of a backlog, whose bytes are bounded.
 const minArrivalBytes = 4 << 10
 
 type bodyArrival struct {
@@ -14,10 +13,10 @@ type bodyArrival struct {
 	arrivedAt   time.Time
 }
 
-// bodyArrivals dates the unread bytes of a request's body.
+// bodyArrivals dates the unread bytes of a connection or of a request's body.
 type bodyArrivals struct {
 	unread []bodyArrival
-	// lastReadArrivedAt belongs to the goroutine that reads the body.
+	// lastReadArrivedAt belongs to the goroutine that reads the bytes.
 	lastReadArrivedAt time.Time
 }
 
@@ -34,10 +33,26 @@ func (a *bodyArrivals) removeBytes(count int) {
 		removedCount := min(count, first.unreadBytes)
 		count, first.unreadBytes, a.lastReadArrivedAt = count-removedCount, first.unreadBytes-removedCount, first.arrivedAt
 		if first.unreadBytes == 0 {
-			a.unread = slices.Delete(a.unread, 0, 1)
+			a.unread = a.unread[1:]
 		}
 	}
 }
 
-// GetArrivalTime returns a time by which the bytes read so far had arrived. Only the reader of the body of the request with ctx may call it.
-func GetArrivalTime(ctx context.Context) time.Time { return getStream(ctx).arrivals.lastReadArrivedAt }
+// countOldestBytes requires unread bytes.
+func (a *bodyArrivals) countOldestBytes() int { return a.unread[0].unreadBytes }
+
+// ClassifyMessage returns a time by which the bytes read so far had arrived, and the lateness of a message that ends there.
+// With a positive timeout, the stream reads ahead until the next call. Without one, flow control stops its caller.
+// Only the reader of the body of the request with ctx may call it. It takes the mutex.
+func ClassifyMessage(ctx context.Context, timeout time.Duration, now time.Time) (arrivedAt time.Time, lateness Lateness) {
+	s := getStream(ctx)
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	s.readsAhead = timeout > 0
+	if !s.readsAhead {
+		return s.arrivals.lastReadArrivedAt, Timely
+	}
+	s.returnWindow()
+	input := unreadInput{arrivedAt: s.arrivals.lastReadArrivedAt, sizeBytes: s.body.Len(), isLimited: s.receiveWindow < streamWindowBytes/2 && !s.isRequestComplete}
+	return input.arrivedAt, s.backlog.classifyRequest(input, timeout, now)
+}

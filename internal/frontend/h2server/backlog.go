@@ -1,56 +1,111 @@
 package h2server
 
-// A server without spare CPU time leaves calls in the socket and in the caller's library, where their timeouts run unseen.
-// A PING measures that backlog: a call that precedes the acknowledgement was sent before the caller saw the PING.
+// A server without spare CPU time would leave requests in the socket and in the caller's library, where their timeouts run
+// unseen. So it reads ahead, and knows the age of each request. A burst waits for as long as its deadlines allow. A backlog
+// that does not shrink is an overload: its older requests are refused, which is cheap, and the CPU time that is left serves the others.
 
-import "time"
+import (
+	"time"
 
-const (
-	// callsPerProbe keeps the probes, and so the refusals, away from light connections.
-	callsPerProbe = 256
-	// A call is overdue once it has waited for 1/overdueDivisor of its timeout. The measured wait is a lower bound, and restarts with each probe.
-	overdueDivisor  = 10
-	minOverdueDelay = 100 * time.Millisecond
+	"bunting.example/wqkv/internal/core/admission"
 )
 
-var backlogPingData = [8]byte{'b', 'a', 'c', 'k', 'l', 'o', 'g'}
+const (
+	// maxReadAheadBytes bounds the unread input of a connection, and of a stream. It takes about 50,000 small requests.
+	maxReadAheadBytes = 4 << 20
+	// A request is expired when 1/expiryMarginDivisor of its timeout remains.
+	expiryMarginDivisor = 3
+	// A backlog is measured after each 1/measurementDivisor of the timeout, at most maxMeasurementInterval.
+	measurementDivisor     = 6
+	maxMeasurementInterval = 400 * time.Millisecond
+	// A backlog that loses less than 1/shrinkDivisor between two measurements is an overload.
+	shrinkDivisor = 32
+	// During an overload, a request waits for 1/overloadedWaitDivisor of its timeout, at most maxOverloadedWait.
+	// A shorter wait would turn a closed loop with many requests in flight into a flood of refusals.
+	overloadedWaitDivisor = 3
+	maxOverloadedWait     = 400 * time.Millisecond
+)
 
-// backlogProbe belongs to a connection's reading goroutine.
-type backlogProbe struct {
-	isInFlight bool
-	// callCount counts the calls since the latest PING.
-	callCount int
-	// delay is the time since the PING in flight, without the waits for input, which distance alone causes.
-	// It also omits longestStep, the longest time between two reads, which may be a pause of the process.
-	delay, longestStep time.Duration
-	busySince          time.Time
+// Lateness classifies a request by its wait before it was read.
+type Lateness uint8
+
+const (
+	// Timely requests should be started.
+	Timely Lateness = iota
+	// Late requests should be refused so that the server catches up, although their deadline is still far.
+	Late
+	// Expired requests have too little time left to be started.
+	Expired
+)
+
+// unreadInput describes the backlog at the moment when a request leaves it.
+type unreadInput struct {
+	// arrivedAt is the time by which the request had arrived, and sizeBytes the input behind it.
+	arrivedAt time.Time
+	sizeBytes int
+	// isLimited means that the read-ahead has stopped, so older input may wait with the caller.
+	isLimited bool
 }
 
-// addCall reports whether to send a PING.
-func (p *backlogProbe) addCall() bool {
-	if p.callCount++; p.isInFlight || p.callCount < callsPerProbe {
-		return false
+// backlogMonitor belongs to the goroutine that takes the requests of one backlog. It reads no clock.
+type backlogMonitor struct {
+	// measuredAt is zero while requests wait for less than a measurement interval.
+	measuredAt    time.Time
+	measuredBytes int
+	// overloadedAt is the latest sign of an overload.
+	overloadedAt time.Time
+}
+
+// classifyRequest takes a positive timeout.
+func (m *backlogMonitor) classifyRequest(input unreadInput, timeout time.Duration, now time.Time) Lateness {
+	wait := now.Sub(input.arrivedAt)
+	if wait >= timeout-timeout/expiryMarginDivisor {
+		m.overloadedAt = now
+		return Expired
 	}
-	p.isInFlight, p.callCount = true, 0
-	return true
-}
-
-func (p *backlogProbe) noteAcknowledgement() { p.isInFlight, p.delay, p.longestStep = false, 0, 0 }
-
-func (p *backlogProbe) beginRead(now time.Time) {
-	if p.isInFlight {
-		step := now.Sub(p.busySince)
-		p.delay, p.longestStep = p.delay+min(step, p.longestStep), max(step, p.longestStep)
+	isNearLimit := input.isLimited || input.sizeBytes >= maxReadAheadBytes/2
+	if now.Sub(m.overloadedAt) >= admission.BurstDelay {
+		interval := min(timeout/measurementDivisor, maxMeasurementInterval)
+		if !m.detectOverload(input.sizeBytes, wait >= interval || isNearLimit, interval, now) {
+			return Timely
+		}
+		m.overloadedAt = now
 	}
+	maxWait := min(timeout/overloadedWaitDivisor, maxOverloadedWait)
+	if isNearLimit {
+		// The limit bounds the wait that the server can see, however long the caller's own backlog is.
+		maxWait = min(maxWait, admission.OverloadDelay)
+	}
+	if wait < maxWait {
+		return Timely
+	}
+	m.overloadedAt = now
+	return Late
 }
 
-func (p *backlogProbe) endRead(now time.Time) { p.busySince = now }
-
-// isOverdue is false without a deadline.
-func (p *backlogProbe) isOverdue(deadline time.Time) bool {
-	return p.delay >= minOverdueDelay && p.callCount >= callsPerProbe && !deadline.IsZero() && p.delay >= deadline.Sub(p.busySince)/overdueDivisor
+// detectOverload reports whether a backlog has been long for interval, and has not shrunk.
+func (m *backlogMonitor) detectOverload(sizeBytes int, isLong bool, interval time.Duration, now time.Time) bool {
+	switch {
+	case !isLong:
+		m.measuredAt = time.Time{}
+	case !m.measuredAt.IsZero() && now.Sub(m.measuredAt) < interval:
+	case !m.measuredAt.IsZero() && sizeBytes >= m.measuredBytes-m.measuredBytes/shrinkDivisor:
+		m.measuredAt = time.Time{}
+		return true
+	default:
+		m.measuredAt, m.measuredBytes = now, sizeBytes
+	}
+	return false
 }
 
-// IsOverdue reports that the call has waited behind its connection's backlog for so long that it should be refused.
-// Only the UnaryHandler may call it, before it returns.
-func (call *Call) IsOverdue() bool { return call.connection.backlog.isOverdue(call.deadline) }
+// MustRefuse exempts a request that settles earlier work for as long as it has time.
+func (l Lateness) MustRefuse(isSettling bool) bool { return l == Expired || l == Late && !isSettling }
+
+// ClassifyLateness returns Timely for a call without a deadline. Only the UnaryHandler may call it, before it returns.
+func (call *Call) ClassifyLateness() Lateness {
+	if call.deadline.IsZero() {
+		return Timely
+	}
+	c := call.connection
+	return c.backlog.classifyRequest(c.input.latest, call.deadline.Sub(c.input.latest.arrivedAt), time.Now())
+}

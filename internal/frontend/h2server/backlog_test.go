@@ -3,49 +3,89 @@ package h2server
 import (
 	"testing"
 	"time"
-
-	"golang.org/x/net/http2"
 )
 
-func TestOnlyABacklogMakesCallsOverdue(t *testing.T) {
-	for name, test := range map[string]struct {
-		readCount, callsPerRead int
-		// Each read waits idleTime for input, and its calls take busyTime.
-		idleTime, busyTime, timeout time.Duration
-		isAcknowledged, isOverdue   bool
-	}{
-		"backlog":          {readCount: 60, callsPerRead: 300, busyTime: 10 * time.Millisecond, timeout: 5 * time.Second, isOverdue: true},
-		"closed loop":      {readCount: 60, callsPerRead: 300, busyTime: 10 * time.Millisecond, timeout: 5 * time.Second, isAcknowledged: true},
-		"long timeout":     {readCount: 60, callsPerRead: 300, busyTime: 10 * time.Millisecond, timeout: time.Minute},
-		"distant caller":   {readCount: 60, callsPerRead: 300, idleTime: 30 * time.Millisecond, busyTime: time.Millisecond, timeout: time.Second},
-		"light connection": {readCount: 400, callsPerRead: 1, busyTime: 10 * time.Millisecond, timeout: time.Second},
-		"one pause":        {readCount: 1, callsPerRead: 600, busyTime: 3 * time.Second, timeout: 5 * time.Second},
-	} {
-		var probe backlogProbe
-		now := time.UnixMilli(0)
-		probe.endRead(now)
-		for range test.readCount {
-			if test.isAcknowledged {
-				probe.noteAcknowledgement()
-			}
-			for range test.callsPerRead {
-				probe.addCall()
-			}
-			probe.beginRead(now.Add(test.busyTime))
-			now = now.Add(test.busyTime + test.idleTime)
-			probe.endRead(now)
+const modelRequestBytes = 80
+
+// backlogModel is an open loop of requests, and a server that takes serviceTime to start one and refusalTime to refuse it.
+type backlogModel struct {
+	requestCount                                int
+	interval, serviceTime, refusalTime, timeout time.Duration
+}
+
+type backlogOutcome struct {
+	refusedCount, timedOutCount int
+	// busyFraction is the part of the time that started requests have taken, and lastWait the true wait of the last request.
+	busyFraction float64
+	lastWait     time.Duration
+}
+
+func (m backlogModel) runRequests() (outcome backlogOutcome) {
+	const capacity = maxReadAheadBytes / modelRequestBytes
+	var monitor backlogMonitor
+	var now time.Duration
+	epoch, takenAt := time.Unix(1, 0), make([]time.Duration, m.requestCount)
+	for index := range m.requestCount {
+		sentAt := time.Duration(index) * m.interval
+		now = max(now, sentAt)
+		takenAt[index], outcome.lastWait = now, now-sentAt
+		arrivedAt := sentAt
+		if index >= capacity {
+			arrivedAt = max(sentAt, takenAt[index-capacity])
 		}
-		if probe.isOverdue(now.Add(test.timeout)) != test.isOverdue || probe.isOverdue(time.Time{}) {
-			t.Errorf("%s: the probe is %+v; expected isOverdue to be %v, and false without a deadline", name, probe, test.isOverdue)
+		unreadCount := min(int(now/m.interval), m.requestCount-1) - index
+		input := unreadInput{arrivedAt: epoch.Add(arrivedAt), sizeBytes: min(unreadCount, capacity) * modelRequestBytes, isLimited: unreadCount >= capacity}
+		if monitor.classifyRequest(input, m.timeout, epoch.Add(now)) == Timely {
+			now += m.serviceTime
+		} else {
+			now += m.refusalTime
+			outcome.refusedCount++
+		}
+		if now-sentAt > m.timeout {
+			outcome.timedOutCount++
+		}
+	}
+	outcome.busyFraction = float64(time.Duration(m.requestCount-outcome.refusedCount)*m.serviceTime) / float64(now)
+	return outcome
+}
+
+func TestBurstIsServedWithinItsDeadlines(t *testing.T) {
+	for _, burst := range []backlogModel{
+		{requestCount: 20_000, interval: 5 * time.Microsecond, serviceTime: 25 * time.Microsecond, timeout: time.Second},
+		{requestCount: 50_000, interval: time.Microsecond, serviceTime: 100 * time.Microsecond, timeout: 10 * time.Second},
+	} {
+		if outcome := burst.runRequests(); outcome.refusedCount > 0 {
+			t.Errorf("%+v: the outcome is %+v, expected no refusal", burst, outcome)
 		}
 	}
 }
 
-func TestBusyConnectionIsProbedAgainAfterEachAcknowledgement(t *testing.T) {
-	c := startServer(t, time.Minute).dialFrames(t)
-	for index := range uint32(2 * callsPerProbe) {
-		if c.sendCall(2*index+1, "/unary/Echo"); (index+1)%callsPerProbe == 0 {
-			requireNoError(t, c.WritePing(true, readNext[*http2.PingFrame](c).Data))
+func TestOverloadIsRefusedInTimeAndKeepsItsGoodput(t *testing.T) {
+	const serviceTime, duration = 40 * time.Microsecond, 6 * time.Second
+	for _, timeout := range []time.Duration{150 * time.Millisecond, time.Second, 10 * time.Second} {
+		for _, multiple := range []float64{1.3, 2.5, 10} {
+			interval := time.Duration(float64(serviceTime) / multiple)
+			overload := backlogModel{requestCount: int(duration / interval), interval: interval, serviceTime: serviceTime, refusalTime: serviceTime / 100, timeout: timeout}
+			if outcome := overload.runRequests(); outcome.timedOutCount > 0 || outcome.busyFraction < 0.85 || outcome.lastWait > maxOverloadedWait+time.Millisecond {
+				t.Errorf("%+v: the outcome is %+v, expected no timeout, 85%% of the time for service, and a wait of at most %v", overload, outcome, maxOverloadedWait)
+			}
+		}
+	}
+}
+
+func TestOverloadEndsWithItsBacklog(t *testing.T) {
+	const timeout = 3 * time.Second
+	var monitor backlogMonitor
+	now := time.Unix(1, 0)
+	for index, step := range []struct {
+		elapsed, wait time.Duration
+		expected      Lateness
+	}{
+		{0, time.Second, Timely}, {0, 2 * time.Second, Expired}, {0, time.Second, Late}, {0, 300 * time.Millisecond, Timely}, {time.Second, time.Second, Timely},
+	} {
+		now = now.Add(step.elapsed)
+		if lateness := monitor.classifyRequest(unreadInput{arrivedAt: now.Add(-step.wait)}, timeout, now); lateness != step.expected {
+			t.Errorf("step %d, %+v: the lateness is %d", index, step, lateness)
 		}
 	}
 }

@@ -64,7 +64,8 @@ type connection struct {
 
 	// Used only by the reading goroutine.
 	permit              IntakePermit
-	backlog             backlogProbe
+	input               inputReader
+	backlog             backlogMonitor
 	unaryRoutes         map[unaryRoute]UnaryHandler
 	unacknowledgedBytes uint32 // of the connection's receive window
 
@@ -91,6 +92,7 @@ type connection struct {
 	framer        *http2.Framer // writes to output
 	headerBlock   bytes.Buffer
 	headerEncoder *hpack.Encoder // writes to headerBlock
+	blocks        blockCache
 	hasOutput     sync.Cond
 	hasCapacity   sync.Cond
 	// sendQueue contains the streams that wait for sendWindow or for capacity in output.
@@ -116,6 +118,7 @@ func newConnection(server *Server, socket net.Conn, tlsState *tls.ConnectionStat
 	c.streamMeter.Account, c.outputMeter.Account, c.encoderMeter.Account, c.drainBegan = account, account, account, make(chan struct{})
 	c.ctx = context.WithValue(bufferlimit.WithAccount(c.ctx, account), drainSignalKey{}, c.drainBegan)
 	c.permit.gate = server.intake
+	c.input.permit, c.input.meter.Account, c.input.changed.L = &c.permit, account, &c.input.mutex
 	c.output = &c.emptyOutput
 	c.hasOutput.L, c.hasCapacity.L = &c.mutex, &c.mutex
 	c.framer, c.headerEncoder = http2.NewFramer(outputWriter{c}, nil), hpack.NewEncoder(&c.headerBlock)
@@ -135,7 +138,9 @@ func (c *connection) serve(input io.Reader, preface string) {
 	var workers sync.WaitGroup
 	workers.Go(c.writeOutput)
 	workers.Go(func() { c.enforceTimeouts(ended) })
-	err := c.readFrames(bufio.NewReaderSize(releasingReader{input, &c.permit, &c.backlog}, c.inputBufferBytes), preface)
+	c.input.source = input
+	defer c.input.close()
+	err := c.readFrames(bufio.NewReaderSize(&c.input, c.inputBufferBytes), preface)
 	c.permit.Release()
 	if errors.Is(err, http2.ErrFrameTooLarge) {
 		err = http2.ConnectionError(http2.ErrCodeFrameSize)
@@ -156,7 +161,7 @@ func (c *connection) serve(input io.Reader, preface string) {
 	c.outputMeter.Clear()
 	c.encoderMeter.Clear()
 	if socket, canHalfClose := c.socket.(interface{ CloseWrite() error }); isProtocolError && canHalfClose && socket.CloseWrite() == nil {
-		_, _ = io.Copy(io.Discard, input) // The peer's close or the deadline ends it.
+		_, _ = io.Copy(io.Discard, &c.input) // The peer's close or the deadline ends it.
 	}
 }
 

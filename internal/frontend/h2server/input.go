@@ -28,8 +28,9 @@ func (c *connection) readFrames(input *bufio.Reader, expectedPreface string) err
 	framer.SetMaxReadFrameSize(initialMaxFrameBytes)
 	framer.MaxHeaderListSize = uint32(c.maxHeaderBytes)
 	framer.ReadMetaHeaders = hpack.NewDecoder(initialHeaderTableBytes, nil)
+	shortHeaders := newShortHeaderReader(framer.ReadMetaHeaders, c.maxHeaderBytes)
 	for isFirst := true; ; isFirst = false {
-		frame, err := c.readFrame(input, framer)
+		frame, err := c.readFrame(input, framer, shortHeaders)
 		if _, isSettings := frame.(*http2.SettingsFrame); isFirst && !isSettings {
 			return errors.Join(err, errProtocol)
 		}
@@ -40,9 +41,13 @@ func (c *connection) readFrames(input *bufio.Reader, expectedPreface string) err
 }
 
 // readFrame lets endStalledTransmissions time the frame from its first byte.
-func (c *connection) readFrame(input *bufio.Reader, framer *http2.Framer) (http2.Frame, error) {
+func (c *connection) readFrame(input *bufio.Reader, framer *http2.Framer, shortHeaders *shortHeaderReader) (http2.Frame, error) {
 	if _, err := input.Peek(1); err != nil {
 		return nil, err
+	}
+	frame, isRead, err := shortHeaders.readFrame(input)
+	if isRead {
+		return frame, err
 	}
 	c.frameAge.Store(1)
 	defer c.frameAge.Store(0)
@@ -68,14 +73,12 @@ func (c *connection) processFrame(frame http2.Frame, err error, isFirst bool) er
 	if err != nil {
 		err = c.resetOnStreamError(err)
 	}
-	if call != nil && c.backlog.addCall() {
-		mustQueue(c.framer.WritePing(false, backlogPingData))
-	}
 	if err == nil {
 		err = c.waitForCapacity()
 	}
 	c.mutex.Unlock()
 	if call != nil {
+		c.input.hasStartedCall = true
 		c.permit.Acquire()
 		call.unaryHandler((*Call)(call), message)
 	}
@@ -139,8 +142,6 @@ func (c *connection) processControlFrame(frame http2.Frame) error {
 			mustQueue(c.framer.WritePing(true, frame.Data))
 		} else if frame.Data == drainPingData {
 			c.queueFinalGoAway()
-		} else if frame.Data == backlogPingData {
-			c.backlog.noteAcknowledgement()
 		}
 	case *http2.WindowUpdateFrame:
 		return c.processWindowUpdate(frame)
@@ -162,6 +163,7 @@ func (c *connection) processSettings(frame *http2.SettingsFrame) error {
 		switch setting.ID {
 		case http2.SettingHeaderTableSize:
 			c.headerEncoder.SetMaxDynamicTableSize(setting.Val)
+			c.blocks = blockCache{}
 		case http2.SettingInitialWindowSize:
 			c.initialSendWindow = int(setting.Val)
 		default:

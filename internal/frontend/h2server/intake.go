@@ -7,9 +7,7 @@ package h2server
 
 import (
 	"context"
-	"io"
 	"runtime"
-	"time"
 )
 
 // intakeGate has one element for each goroutine that is starting requests.
@@ -54,19 +52,4 @@ func (p *IntakePermit) Release() {
 		<-p.gate
 		p.isHeld = false
 	}
-}
-
-// releasingReader releases a permit before each read, and reports the time between reads to a backlogProbe.
-type releasingReader struct {
-	source  io.Reader
-	permit  *IntakePermit
-	backlog *backlogProbe
-}
-
-func (r releasingReader) Read(buffer []byte) (int, error) {
-	r.permit.Release()
-	r.backlog.beginRead(time.Now())
-	count, err := r.source.Read(buffer)
-	r.backlog.endRead(time.Now())
-	return count, err
 }

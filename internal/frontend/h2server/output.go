@@ -123,14 +123,24 @@ func (s *stream) growSendWindow(deltaBytes int) bool {
 	return true
 }
 
+// encodeFields fills headerBlock. fields must not be empty, or change later.
+func (c *connection) encodeFields(fields []hpack.HeaderField) {
+	if encoded := c.blocks.findBlock(fields); encoded != "" {
+		c.headerBlock.WriteString(encoded)
+		return
+	}
+	for _, field := range fields {
+		mustQueue(c.headerEncoder.WriteField(field))
+	}
+	c.blocks.recordBlock(fields, c.headerBlock.Bytes())
+}
+
 func (s *stream) sendHeaders(fields []hpack.HeaderField, endsStream bool) {
 	if s.isClosed {
 		return
 	}
 	c := s.connection
-	for _, field := range fields {
-		mustQueue(c.headerEncoder.WriteField(field))
-	}
+	c.encodeFields(fields)
 	c.encoderMeter.Add(2*c.headerBlock.Cap() - c.encoderMeter.GetBytes())
 	fragment := c.headerBlock.Next(initialMaxFrameBytes)
 	mustQueue(c.framer.WriteHeaders(http2.HeadersFrameParam{

@@ -46,8 +46,11 @@ type stream struct {
 	// isRepeatable is set by MarkRepeatable.
 	isRepeatable bool
 
-	body              bytes.Buffer
-	arrivals          bodyArrivals
+	body     bytes.Buffer
+	arrivals bodyArrivals
+	// readsAhead lets body exceed streamWindowBytes. backlog belongs to the goroutine that reads the body.
+	readsAhead        bool
+	backlog           backlogMonitor
 	receiveWindow     int
 	contentLength     int64 // -1 if not declared
 	receivedBytes     int64
@@ -178,7 +181,7 @@ func (s *stream) receiveBody(data []byte, isLast bool) (message []byte, err erro
 	s.isRequestComplete = isLast
 	if s.unaryHandler == nil {
 		s.body.Write(data)
-		s.arrivals.addBytes(len(data), s.connection.backlog.busySince)
+		s.arrivals.addBytes(len(data), s.connection.input.latest.arrivedAt)
 		s.changed.Broadcast()
 		s.returnWindow()
 		return nil, nil
@@ -207,12 +210,19 @@ func (s *stream) receiveBody(data []byte, isLast bool) (message []byte, err erro
 // startCall drops what only an http.Handler would have needed.
 func (s *stream) startCall() {
 	s.connection.handlerCount++
+	releaseFields(s.fields)
 	s.isStarted, s.fields, s.request, s.body = true, nil, nil, bytes.Buffer{}
 }
 
 // returnWindow lets the peer replace the bytes that the handler has read, and padding.
 func (s *stream) returnWindow() {
-	freeBytes := streamWindowBytes - s.receiveWindow - s.body.Len()
+	freeBytes := streamWindowBytes - s.receiveWindow
+	if freeBytes < streamWindowBytes/4 {
+		return
+	}
+	if !s.readsAhead || !canReadAhead(&s.body, streamWindowBytes, s.connection.streamMeter.Account) {
+		freeBytes -= s.body.Len()
+	}
 	if freeBytes >= streamWindowBytes/4 && !s.isRequestComplete && !s.isClosed {
 		s.receiveWindow += freeBytes
 		mustQueue(s.connection.framer.WriteWindowUpdate(s.id, uint32(freeBytes)))
@@ -236,9 +246,14 @@ func (b *requestBody) Read(destination []byte) (int, error) {
 	case s.body.Len() == 0:
 		return 0, io.EOF
 	}
-	defer s.returnWindow()
-	s.arrivals.removeBytes(min(len(destination), s.body.Len()))
-	return s.body.Read(destination)
+	count := copy(destination, s.body.Next(len(destination)))
+	s.arrivals.removeBytes(count)
+	if s.body.Len() == 0 && s.body.Cap() > 2*streamWindowBytes {
+		s.body = bytes.Buffer{}
+		s.updateCharge()
+	}
+	s.returnWindow()
+	return count, nil
 }
 
 // Close does nothing: the end of the response discards the unread body.

@@ -63,7 +63,7 @@ func (s *stream) findUnaryHandler() bool {
 			if !isValid {
 				return false
 			}
-			s.deadline = time.Now().Add(timeout)
+			s.deadline = s.connection.input.latest.arrivedAt.Add(timeout)
 		case "origin", "sec-fetch-site", "host":
 			return false
 		}

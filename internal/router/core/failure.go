@@ -21,6 +21,8 @@ type writeIdentity struct {
 type requestIDSet struct {
 	mutex             sync.Mutex
 	current, previous map[writeIdentity]bool
+	// currentKeys and previousKeys have the keyHash of each of those.
+	currentKeys, previousKeys map[uint64]bool
 }
 
 func (s *requestIDSet) add(id writeIdentity) {
@@ -28,14 +30,24 @@ func (s *requestIDSet) add(id writeIdentity) {
 	defer s.mutex.Unlock()
 	if s.current == nil || len(s.current) >= maxRememberedIDs {
 		s.previous, s.current = s.current, make(map[writeIdentity]bool)
+		s.previousKeys, s.currentKeys = s.currentKeys, make(map[uint64]bool)
 	}
 	s.current[id] = true
+	s.currentKeys[id.keyHash] = true
 }
 
 func (s *requestIDSet) contains(id writeIdentity) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.current[id] || s.previous[id]
+}
+
+// HasUnknownWrite is false if Refuse would turn no refusal of a write of the key with keyHash into unknown.
+func (r *Core) HasUnknownWrite(keyHash uint64) bool {
+	s := &r.unknownIDs
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.currentKeys[keyHash] || s.previousKeys[keyHash]
 }
 
 // classifyFailure returns the result of a call that ends with
