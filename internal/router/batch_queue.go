@@ -4,6 +4,7 @@ package router
 // Only a bounded number of keys is therefore read at a time. The other calls wait, for at most half of their timeout.
 
 import (
+	"cmp"
 	"context"
 	"math/bits"
 	"sync"
@@ -18,7 +19,14 @@ const (
 	// The keys of the active calls are limited to between these counts. A call that times out lowers the limit.
 	minActiveBatchKeys = 1 << 10
 	maxActiveBatchKeys = 1 << 16
-	// A completed call raises it by 1/limitIncreaseDivisor of its keys.
+	// While calls take slowCallDuration, the limit rises in proportion to MaxInFlight, of which it leaves 1/otherRequestsDivisor.
+	// Otherwise a slow network would limit an idle cluster to maxActiveBatchKeys in each round trip.
+	slowCallDuration     = 400 * time.Millisecond
+	otherRequestsDivisor = 8
+	// A queued call waits for between these parts of its timeout.
+	minWaitDivisor = 8
+	maxWaitDivisor = 2
+	// A completed call raises the limit by 1/limitIncreaseDivisor of its keys.
 	limitIncreaseDivisor = 32
 	// batchClassCount is the number of size classes, each for 8 times the keys of the previous one.
 	batchClassCount = 5
@@ -48,10 +56,13 @@ type batchTicket struct {
 type batchClass struct {
 	queue          admission.Queue[*batchTicket]
 	activeKeyCount int
+	// callDuration is the smoothed time for which its successful calls were active.
+	callDuration time.Duration
 }
 
 type batchQueue struct {
-	window         *batchWindow
+	window *batchWindow
+	// maxQueuedCalls is the router's MaxInFlight.
 	maxQueuedCalls int
 
 	mutex                    sync.Mutex
@@ -82,7 +93,7 @@ func (q *batchQueue) activateTickets() {
 	limit := q.getEffectiveLimit()
 	for index := range q.classes {
 		class := &q.classes[index]
-		for !class.queue.IsEmpty() && (q.activeKeyCount < limit || class.activeKeyCount < limit/classReserveDivisor) {
+		for !class.queue.IsEmpty() && (q.activeKeyCount < q.getClassLimit(class) || class.activeKeyCount < limit/classReserveDivisor) {
 			if ticket, _ := class.queue.Pop(0); ticket.state == batchQueued {
 				ticket.state = batchActive
 				q.addActiveKeys(ticket, ticket.keyCount)
@@ -95,6 +106,28 @@ func (q *batchQueue) activateTickets() {
 // getEffectiveLimit requires the mutex.
 func (q *batchQueue) getEffectiveLimit() int {
 	return min(q.keyLimit, int(maxBatchWindowBytes/q.window.resultBytes.Load()))
+}
+
+// getClassLimit is getEffectiveLimit for the activation of a call of class. It requires the mutex.
+func (q *batchQueue) getClassLimit(class *batchClass) int {
+	if class.callDuration < slowCallDuration {
+		return q.getEffectiveLimit()
+	}
+	maxKeyCount := max(q.maxQueuedCalls-q.maxQueuedCalls/otherRequestsDivisor, maxActiveBatchKeys)
+	return int(min(int64(q.keyLimit)*int64(maxKeyCount)/maxActiveBatchKeys, maxBatchWindowBytes/q.window.resultBytes.Load()))
+}
+
+func (q *batchQueue) recordDuration(class *batchClass, duration time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	class.callDuration = (cmp.Or(class.callDuration, duration) + duration) / 2
+}
+
+// computeMaxWait leaves a call of class the time that it is expected to need. One that starts later would time out, and lower the limit.
+func (q *batchQueue) computeMaxWait(class *batchClass, remaining time.Duration) time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return min(max(remaining-class.callDuration*5/4, remaining/minWaitDivisor), remaining/maxWaitDivisor)
 }
 
 // addActiveKeys requires the mutex.
@@ -159,7 +192,8 @@ func (c *batchCall) waitForTicket(ctx context.Context) error {
 // waitInQueue returns the result of findStoppedKey if that ends the wait, and otherwise -1.
 func (c *batchCall) waitInQueue(ctx context.Context) (stoppedIndex int, err error) {
 	deadline, _ := ctx.Deadline()
-	for checks, expired := time.Tick(outageCheckInterval), time.After(time.Until(deadline)/2); ; {
+	expired := time.After(c.router.batchQueue.computeMaxWait(c.ticket.class, time.Until(deadline)))
+	for checks := time.Tick(outageCheckInterval); ; {
 		select {
 		case <-c.ticket.activated:
 			return -1, nil

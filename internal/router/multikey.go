@@ -93,11 +93,14 @@ func (c *batchCall) countUnreadKeys() int {
 func (c *batchCall) runRounds(ctx context.Context) error {
 	defer c.releaseTicket()
 	queue := c.router.batchQueue
+	var class *batchClass
+	var activatedAt time.Time
 	for c.countUnreadKeys() > 0 {
 		if err := c.waitForTicket(ctx); err != nil {
 			return err
 		}
 		if c.results == nil {
+			class, activatedAt = c.ticket.class, time.Now()
 			c.results, c.unread = make([]command.Result, len(c.keys)), make([]int, len(c.keys))
 			for index := range c.keys {
 				c.unread[index] = index
@@ -112,6 +115,9 @@ func (c *batchCall) runRounds(ctx context.Context) error {
 		if c.ticket != nil {
 			queue.resizeTicket(c.ticket, len(c.unread))
 		}
+	}
+	if c.stall == nil {
+		queue.recordDuration(class, time.Since(activatedAt))
 	}
 	queue.adjustKeyLimit(1 + len(c.keys)/limitIncreaseDivisor)
 	return nil
