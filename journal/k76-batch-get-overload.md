@@ -124,3 +124,18 @@ Of 100 loops of 1,000 keys at 350 ms of delay, 6 to 45% fail; 6 to 46% did befor
 
 An independent model-run retest kept both fixes. It found that 4 KiB values reach the limit at 16,000 keys, and that no test required a stall beyond the shard's latency (now `TestReadBeyondTheLatencyOfItsShardIsStalled`).
 Beside thousands of mostly blocked calls, 7 to 64% of healthy ones failed, against 0 to 61% before; the runs were too noisy to show a difference.
+
+## Calls beyond the key limit on a slow network
+
+**Causes.** The limit was a fixed count, so with reads of 1.1 s an idle cluster served 65,536 keys per round trip. A queued call started after up to half of its timeout of 2 s, too late for its reads. Its timeout then lowered the limit, so more calls waited.
+
+**Fix.** Each size class measures how long its calls are active. From 400 ms on, its limit rises to 7/8 of `MaxInFlight`, 114,688 keys by default.
+A queued call is refused once less than 5/4 of that duration remains, after at least an eighth of its timeout.
+
+Of 100 loops of 1,000 keys at 350 ms of delay, 0 of 726 calls failed, where 6 to 45% had. That load is within the new limit, so the second rule did not act in it.
+
+**Rejected on paper.** The higher limit at all times: with calls of several sizes it lets an overload of `BatchGet`s fill `MaxInFlight`, and so refuse the client's other requests.
+
+**Tests.** `TestOnlySlowCallsUseMostOfMaxInFlight`, `TestQueuedBatchGetKeepsTheTimeThatItNeeds`, each with a mutant.
+
+**Cost.** On a slow network, calls of several sizes together can reach `MaxInFlight`. Beyond that limit, or 16 MiB of values, calls still wait for others, and are refused if their timeout is too short for that. A proxy's or node's limit stays 65,536.

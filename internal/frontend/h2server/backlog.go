@@ -16,10 +16,12 @@ const (
 	// A request is expired when 1/expiryMarginDivisor of its timeout remains.
 	expiryMarginDivisor = 3
 	// A backlog is measured after each 1/measurementDivisor of the timeout, at most maxMeasurementInterval.
-	measurementDivisor     = 6
-	maxMeasurementInterval = 400 * time.Millisecond
-	// A backlog that loses less than 1/shrinkDivisor between two measurements is an overload.
-	shrinkDivisor = 32
+	measurementDivisor     = 8
+	maxMeasurementInterval = 250 * time.Millisecond
+	// A backlog that loses less than 1/shrinkDivisor in each of minStandingCount intervals is an overload.
+	// One is not enough, since the first measurement can precede the end of a burst.
+	shrinkDivisor    = 64
+	minStandingCount = 2
 	// During an overload, a request waits for 1/overloadedWaitDivisor of its timeout, at most maxOverloadedWait.
 	// A shorter wait would turn a closed loop with many requests in flight into a flood of refusals.
 	overloadedWaitDivisor = 3
@@ -52,6 +54,8 @@ type backlogMonitor struct {
 	// measuredAt is zero while requests wait for less than a measurement interval.
 	measuredAt    time.Time
 	measuredBytes int
+	// standingCount counts the consecutive intervals in which the backlog has not shrunk.
+	standingCount int
 	// overloadedAt is the latest sign of an overload.
 	overloadedAt time.Time
 }
@@ -60,7 +64,7 @@ type backlogMonitor struct {
 func (m *backlogMonitor) classifyRequest(input unreadInput, timeout time.Duration, now time.Time) Lateness {
 	wait := now.Sub(input.arrivedAt)
 	if wait >= timeout-timeout/expiryMarginDivisor {
-		m.overloadedAt = now
+		*m = backlogMonitor{overloadedAt: now}
 		return Expired
 	}
 	isNearLimit := input.isLimited || input.sizeBytes >= maxReadAheadBytes/2
@@ -69,7 +73,7 @@ func (m *backlogMonitor) classifyRequest(input unreadInput, timeout time.Duratio
 		if !m.detectOverload(input.sizeBytes, wait >= interval || isNearLimit, interval, now) {
 			return Timely
 		}
-		m.overloadedAt = now
+		*m = backlogMonitor{overloadedAt: now}
 	}
 	maxWait := min(timeout/overloadedWaitDivisor, maxOverloadedWait)
 	if isNearLimit {
@@ -83,19 +87,18 @@ func (m *backlogMonitor) classifyRequest(input unreadInput, timeout time.Duratio
 	return Late
 }
 
-// detectOverload reports whether a backlog has been long for interval, and has not shrunk.
+// detectOverload reports whether a backlog has stayed long, and has not shrunk.
 func (m *backlogMonitor) detectOverload(sizeBytes int, isLong bool, interval time.Duration, now time.Time) bool {
 	switch {
 	case !isLong:
-		m.measuredAt = time.Time{}
+		m.measuredAt, m.standingCount = time.Time{}, 0
 	case !m.measuredAt.IsZero() && now.Sub(m.measuredAt) < interval:
 	case !m.measuredAt.IsZero() && sizeBytes >= m.measuredBytes-m.measuredBytes/shrinkDivisor:
-		m.measuredAt = time.Time{}
-		return true
+		m.measuredAt, m.measuredBytes, m.standingCount = now, sizeBytes, m.standingCount+1
 	default:
-		m.measuredAt, m.measuredBytes = now, sizeBytes
+		m.measuredAt, m.measuredBytes, m.standingCount = now, sizeBytes, 0
 	}
-	return false
+	return m.standingCount >= minStandingCount
 }
 
 // MustRefuse exempts a request that settles earlier work for as long as it has time.
