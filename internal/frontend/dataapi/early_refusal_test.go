@@ -47,6 +47,7 @@ func TestResendOfAnUnknownWriteIsNotRefusedEarly(t *testing.T) {
 		t.Fatalf("the first attempt got %+v, expected resource_exhausted", failed)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
 	for _, node := range f.cluster.ListNodes() {
 		node.SetScript(func(call *routertest.Call) {
 			if !call.IsRead() {
