@@ -26,8 +26,9 @@ The consumers of `test/feed_test.go`, `resends/feed_test.go` and `examples/pytho
 
 | Failure or risk | Cause | Fix |
 |---|---|---|
-| `TestKillsAndRestore` failed once in 7 runs: `nothing explains` a rejected `Capture` | The checker still had the rule from before [K418](k418-wrong-result-fields.md), by which `failed_leg_index` skips a payee's legs with the amount 0. Few draws name a payee twice, skip its first leg and get its rejection | It requires the first leg, as the manual says. `TestRejectedCaptureMustNameFirstLegOfPaidPayee` |
+| `TestKillsAndRestore` failed twice in 9 runs: `nothing explains` a rejected `Capture` | The checker still had the rule from before [K418](k418-wrong-result-fields.md), by which `failed_leg_index` skips a payee's legs with the amount 0. Few draws name a payee twice, skip its first leg and get its rejection | It requires the first leg, as the manual says. `TestRejectedCaptureMustNameFirstLegOfPaidPayee` |
 | A changed schedule flips a simulator test that needs a rare state. 2 of the 40 ledger seeds had a successful `Inquire` | A new schedule acts like new seeds | The same seeds run, and then up to 15 further batches, until as many seeds as before have reached each state |
 | Tests measured the heap, or began their calls, after a sleep | | They wait for empty socket queues, for a number of congestion marks, and for the end of the flushes |
 | A node's answer had to use its margin of 400 ms before the caller's deadline | A starved machine uses that up | The test waits for one timely answer, and `TestDeadlineLeavesMarginForResponse` has the exact margins |
-| A slow save had to advance every 2 s | The same | If the test has measured a stall, it repeats with a longer timeout |
+| A slow save had to advance every 2 s, and a backup to end within 8 s | The same | A test that has measured a stall repeats its set-up with a longer timeout |
+| 2 of 16 seeds found the mutant `split_loses_the_tail`, so about one new schedule in eight would let it survive | | Its test has 96 seeds. Each other mutant that was measured failed in 5 or more seeds |

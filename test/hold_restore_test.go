@@ -22,24 +22,33 @@ func TestRestoreRevivesNoHoldAfterItsExpiresAt(t *testing.T) {
 			} else {
 				c = startCluster(t, 5, 5)
 			}
-			ctx, store, directory := t.Context(), c.openClient(), filepath.Join(c.directory, "backup")
+			ctx, store := t.Context(), c.openClient()
 			for _, key := range []string{"payer", "payee"} {
 				requireNoError(t, c.runCommand("add", key, "100", "--create"))
 			}
 			longHold := client.TransferRequest{From: "payer", To: "payee", Amount: 1, IdempotencyKey: "long", HoldTimeout: time.Hour}
 			long, err := store.Hold(ctx, longHold)
 			requireNoError(t, err)
-			short, err := store.Hold(ctx, client.TransferRequest{From: "payer", To: "payee", Amount: 2, IdempotencyKey: "short", HoldTimeout: 8 * time.Second})
-			requireNoError(t, err)
-			if output, exitCode := c.runExecutable(backupBinary, "backup", directory, "--endpoints", strings.Join(c.Endpoints, ",")); exitCode != 0 {
-				t.Fatalf("the backup failed: %s", output)
+			// The backup must have the short hold while it is open, and its duration depends on the machine's load.
+			var short client.WriteResult
+			var shortKey, directory string
+			for timeout := 8 * time.Second; !time.Now().Before(short.ExpiresAt); timeout *= 2 {
+				shortKey = "short-" + timeout.String()
+				directory = filepath.Join(c.directory, "backup-"+shortKey)
+				short, err = store.Hold(ctx, client.TransferRequest{From: "payer", To: "payee", Amount: 2, IdempotencyKey: shortKey, HoldTimeout: timeout})
+				if err != nil || !short.Applied || short.ExpiresAt.IsZero() {
+					t.Fatalf("the short Hold returned %+v, error %v; expected an expires_at", short, err)
+				}
+				if output, exitCode := c.runExecutable(backupBinary, "backup", directory, "--endpoints", strings.Join(c.Endpoints, ",")); exitCode != 0 {
+					t.Fatalf("the backup failed: %s", output)
+				}
 			}
 
 			restored := c.startRestoreTarget(c.Nodes...)
 			time.Sleep(time.Until(short.ExpiresAt))
 			requireNoError(t, restored.runCommand("restore", directory))
 			store = restored.openClient()
-			if late, _ := store.Capture(ctx, client.CaptureRequest{From: "payer", IdempotencyKey: "short", CaptureAll: true}); late.Applied {
+			if late, _ := store.Capture(ctx, client.CaptureRequest{From: "payer", IdempotencyKey: shortKey, CaptureAll: true}); late.Applied {
 				t.Errorf("the hold was captured %v after its expires_at", time.Since(short.ExpiresAt))
 			}
 			repeat, err := store.Hold(ctx, longHold)

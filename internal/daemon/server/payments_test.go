@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -136,9 +135,11 @@ func TestPaymentAPI(t *testing.T) {
 			node.stop()
 		}
 		for _, protocol := range []connect.ClientOption{connect.WithGRPC(), connect.WithProtoJSON()} {
-			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-			defer cancel()
-			_, err := wqkvv1connect.NewKVClient(first.httpClient, first.url, protocol).Get(ctx, connect.NewRequest(&wqkvv1.GetRequest{Key: "k"}))
+			// Only the node has the timeout, so a late answer still arrives. Each protocol reads its own header.
+			request := connect.NewRequest(&wqkvv1.GetRequest{Key: "k"})
+			request.Header().Set("Grpc-Timeout", "3S")
+			request.Header().Set("Connect-Timeout-Ms", "3000")
+			_, err := wqkvv1connect.NewKVClient(first.httpClient, first.url, protocol).Get(t.Context(), request)
 			failure, isFailure := errors.AsType[*connect.Error](err)
 			if !isFailure || len(failure.Details()) != 1 {
 				t.Fatalf("Get returned %v, expected an error with one detail", err)

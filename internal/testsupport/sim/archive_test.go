@@ -28,7 +28,11 @@ func (c *cluster) buildArchiveScenario() scenario {
 // runArchiveSeeds runs that scenario under the faults with the given names.
 func runArchiveSeeds(t *testing.T, faultNames []string, configure func(*scenario), expected ...string) {
 	t.Helper()
-	runDirectedSeeds(t, 16, func(c *cluster) {
+	runDirectedSeeds(t, 16, buildArchiveRun(faultNames, configure), expected...)
+}
+
+func buildArchiveRun(faultNames []string, configure func(*scenario)) func(*cluster) {
+	return func(c *cluster) {
 		s := c.buildArchiveScenario()
 		for _, name := range faultNames {
 			all := slices.Concat(faults, archiveFaults, []fault{historyChange})
@@ -44,7 +48,7 @@ func runArchiveSeeds(t *testing.T, faultNames []string, configure func(*scenario
 		c.runArchivePhase()
 		c.runHistoryPhase()
 		c.checkLinearizability()
-	}, expected...)
+	}
 }
 
 func TestResendsFindMergedFiles(t *testing.T) {

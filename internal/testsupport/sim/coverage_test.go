@@ -10,8 +10,8 @@ import (
 const (
 	// maxBatchCount ends the search for a state that the seeds no longer reach.
 	maxBatchCount = 16
-	// maxFailureCount lets a directed test finish its batch, since the share of failed seeds shows how surely it finds a mutant.
-	maxFailureCount = 40
+	// maxFailureCount is above 1 because the share of failed seeds shows how surely a test finds a mutant.
+	maxFailureCount = 4
 )
 
 // coverage describes the seeds of a test, and the states that they must reach.
@@ -39,6 +39,10 @@ func (c coverage) require(t *testing.T) {
 		runCount += c.batchSize
 		for name, total := range summary.Totals {
 			reachedCounts[name] += uint64(total.SeedCount)
+		}
+		// Several seeds of each batch should reach such a state, so its absence is no chance. Some mutants fail only here.
+		if c.minReachedCount > 1 && slices.ContainsFunc(c.expected, func(name string) bool { return reachedCounts[name] == 0 }) {
+			break
 		}
 	}
 	for _, name := range c.expected {

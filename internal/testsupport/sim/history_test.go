@@ -39,12 +39,13 @@ func TestListedPeriodsGetNoFurtherChange(t *testing.T) {
 }
 
 func TestTailsThatWaitForFilesStayBoundedAndAreSplit(t *testing.T) {
-	runArchiveSeeds(t, []string{"fetches refused", "saves refused", "crash of one node"}, func(s *scenario) {
+	// Only about one seed in eight finds the mutant split_loses_the_tail.
+	runDirectedSeeds(t, 96, buildArchiveRun([]string{"fetches refused", "saves refused", "crash of one node"}, func(s *scenario) {
 		s.historyRetention = longHistoryRetention
 		s.settings.HistoryRetention = longHistoryRetention
 		s.options.MaxTailBytes = 256
 		s.options.Archive.TailBytes = 64
 		s.options.Archive.HistoryTailFactor = 1
 		s.variesArchiveOptions = false
-	}, "archive: split_frozen_tail")
+	}), "archive: split_frozen_tail")
 }
