@@ -121,7 +121,7 @@ func runSuiteCase(ctx context.Context, o *options, selected suiteCase, worker in
 		basePort = o.basePort + worker*portsPerCase
 	}
 	// The clients of an overload need more CPUs than the nodes, unless those run the timers of many shards.
-	serverCPUCount := (len(cpus) + 1) / 3
+	serverCPUCount := max(len(cpus)*3/7, 1)
 	if selected.shardCount > manyShardsCount {
 		serverCPUCount = (len(cpus) + 1) / 2
 	}
