@@ -9,13 +9,43 @@ type observedReplica struct {
 	last *logEntry
 }
 
+// sampledReplicaCount is the number of replicas without a message that observeActiveReplicas visits.
+const sampledReplicaCount = 32
+
 func (p *process) observeReplicas() {
+	if p.cluster.samplesReplicas && p.isIterating {
+		p.observeActiveReplicas()
+		return
+	}
 	for _, oracle := range p.cluster.shards {
-		if source := p.engine.InspectReplica(oracle.id); source != nil {
-			if state := source.Inspect(); state != p.replicas[oracle.id].Inspection {
-				p.observeReplica(oracle, source, &state)
-			}
+		p.observeIfChanged(oracle)
+	}
+}
+
+// observeActiveReplicas visits the replicas that have received a message, and a few others in turn. Visiting thousands
+// would take most of a run's time. The CPU cost of an entry is then charged in full, but some of it later.
+func (p *process) observeActiveReplicas() {
+	shards := p.cluster.shards
+	for _, id := range p.activeShards {
+		if int(id) < len(shards) {
+			p.observeIfChanged(shards[id])
 		}
+	}
+	p.activeShards = p.activeShards[:0]
+	for range sampledReplicaCount {
+		p.sampledShardIndex = (p.sampledShardIndex + 1) % len(shards)
+		p.observeIfChanged(shards[p.sampledShardIndex])
+	}
+}
+
+func (p *process) observeIfChanged(oracle *shardOracle) {
+	source := p.engine.InspectReplica(oracle.id)
+	if source == nil {
+		return
+	}
+	state := source.Inspect()
+	if state != p.replicas[oracle.id].Inspection {
+		p.observeReplica(oracle, source, &state)
 	}
 }
 

@@ -53,6 +53,7 @@ func (config *OverloadConfig) runCluster(script func(*cluster, *loadGroup)) erro
 	s.options.MaxIterationWeight = max(int(float64(s.options.MaxIterationWeight)/config.CostScale), 1)
 	if config.isLimitCase {
 		s.costs.addLimitCosts(config.CostScale)
+		s.samplesReplicas = config.ShardCount > 4*sampledReplicaCount
 		s.settings.HistoryRetention = longHistoryRetention
 	}
 	return c.catchViolation(func() {

@@ -38,6 +38,9 @@ type process struct {
 	cpuState
 	isFetchingMap bool
 	replicas      []observedReplica
+	// activeShards and sampledShardIndex are the state of observeActiveReplicas.
+	activeShards      []quorum.ShardID
+	sampledShardIndex int
 	// commitIndexesAtBoot contains the end of each shard's committed log when the process started.
 	commitIndexesAtBoot []uint64
 	receivedVotes       map[ballotID]nodeSet
@@ -87,7 +90,11 @@ func (p *process) runIteration() {
 	for _, received := range p.frames {
 		if p.isIterating {
 			p.chargeCPU(c.costs.receivedFrame, 1)
-			p.chargeCPU(c.costs.message, len(c.inspector.DecodeMessages(received.data)))
+			messages := c.inspector.DecodeMessages(received.data)
+			p.chargeCPU(c.costs.message, len(messages))
+			for index := 0; c.samplesReplicas && index < len(messages); index++ {
+				p.activeShards = append(p.activeShards, messages[index].Shard)
+			}
 		}
 		requireNoError("receive a frame", p.engine.ReceiveFrame(received.from.id, received.data))
 		c.freeFrames = append(c.freeFrames, received)

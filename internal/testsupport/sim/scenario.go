@@ -40,6 +40,8 @@ type scenario struct {
 	hasWeakLeaders bool
 	// isOracleOff leaves the checks to the clients in load.go.
 	isOracleOff bool
+	// samplesReplicas requires isOracleOff; see observeActiveReplicas.
+	samplesReplicas bool
 
 	clientCount, keyCount, readPercent int
 	// routerCount clients use the production router, in addition to clientCount.
