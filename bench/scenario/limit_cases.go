@@ -128,6 +128,9 @@ func (r *run) probeCapacity(clientCount, concurrency int, rate float64) (goodput
 func measureLimitCapacity(r *run) (err error) {
 	const lowConcurrency, highConcurrency, maxOpenLoopCount = 1024, 4096, 6
 	capacity := &r.saturation
+	if r.buildLimitConfig(0, 1).HotOperation == loadgen.HotUpdate {
+		return r.measureUpdateCapacity()
+	}
 	if capacity.twoClientRate, err = r.probeCapacity(2, highConcurrency, 0); err != nil {
 		return err
 	}
@@ -151,4 +154,15 @@ func measureLimitCapacity(r *run) (err error) {
 		return errors.New("no operation succeeded")
 	}
 	return nil
+}
+
+// measureUpdateCapacity has one caller per client. A client merges concurrent Updates into one write, so more would measure only its CPU.
+func (r *run) measureUpdateCapacity() (err error) {
+	capacity := &r.saturation
+	if capacity.twoClientRate, err = r.probeCapacity(2, 2, 0); err != nil {
+		return err
+	}
+	capacity.ownRate, err = r.probeCapacity(r.clientCount, r.clientCount, 0)
+	capacity.rate = max(capacity.ownRate, minCapacityShare*capacity.twoClientRate)
+	return err
 }

@@ -15,6 +15,7 @@ import (
 	"text/tabwriter"
 
 	"bunting.example/wqkv/bench/internal/affinity"
+	"bunting.example/wqkv/internal/tools/devcluster"
 )
 
 const (
@@ -40,15 +41,21 @@ var limitSuite = []suiteCase{
 	{"wallet", 10, 2, 128, "150ms", "go"},
 	{"holds", 10, 64, 128, "1s", "go"},
 	{"payments", 2.5, 256, 128, "10s", "go"},
-	{"updates", 2.5, 256, 128, "1s", "go"},
+	{"updates", 10, 256, 128, "500ms", "go"},
 	{"transfers", 2.5, 16, 128, "1s", "stream"},
 	{"transfers", 10, 16, 128, "1s", "proxy"},
 	{"wallet", 2.5, 16, 128, "1s", "grpc"},
 	{"holds", 2.5, 4, 128, "150ms", "stream"},
 	{"transfers-pause", faultMultiple, 128, 128, "2s", "go"},
-	{"payments-kill", faultMultiple, 64, 2400, "2s", "go"},
+	{"payments-kill", faultMultiple, 64, 128, "2s", "go"},
 	{"transfers-delay", faultMultiple, 64, 2400, "2s", "go"},
 	{"wallet-delay", faultMultiple, 256, 128, "2s", "go"},
+}
+
+// needsMoreCPUs selects a CPU for each node. On shared ones, the timers of many shards take a third
+// of the time, and a transfer takes most of the shortest timeout at any load.
+func (c suiteCase) needsMoreCPUs() bool {
+	return c.shardCount > manyShardsCount || c.timeout == "150ms"
 }
 
 func (c suiteCase) formatLabel() string {
@@ -61,7 +68,7 @@ func runLimitSuite(ctx context.Context, o *options, numbers []string) error {
 	for index, listed := range limitSuite {
 		switch {
 		case len(numbers) > 0 && !slices.Contains(numbers, strconv.Itoa(index+1)):
-		case listed.shardCount > manyShardsCount:
+		case listed.needsMoreCPUs():
 			large = append(large, index)
 		default:
 			small = append(small, index)
@@ -120,10 +127,10 @@ func runSuiteCase(ctx context.Context, o *options, selected suiteCase, worker in
 	if o.basePort != 0 {
 		basePort = o.basePort + worker*portsPerCase
 	}
-	// The clients of an overload need more CPUs than the nodes, unless those run the timers of many shards.
+	// The clients of an overload need more CPUs than the nodes.
 	serverCPUCount := max(len(cpus)*3/7, 1)
-	if selected.shardCount > manyShardsCount {
-		serverCPUCount = (len(cpus) + 1) / 2
+	if selected.needsMoreCPUs() {
+		serverCPUCount = min((len(cpus)+1)/2, devcluster.DefaultNodeCount)
 	}
 	child := exec.CommandContext(ctx, "taskset", "--cpu-list", strings.Join(cpus, ","), executable, "limit-"+selected.name,
 		fmt.Sprint("--multiples=", selected.multiple), fmt.Sprint("--clients=", selected.clientCount), fmt.Sprint("--shards=", selected.shardCount),
