@@ -21,6 +21,8 @@ type stallTimeout struct {
 	costs           [2]time.Duration
 	windowEndAt     time.Duration
 	excusedLateness time.Duration
+	// excusedPause is a lower bound, which is zero unless the cell's hosts pause its machines.
+	excusedPause time.Duration
 }
 
 func (t *stallTimeout) update(roundTrip, ownFlush, excusedLateness, now time.Duration) {
@@ -35,5 +37,5 @@ func (t *stallTimeout) update(roundTrip, ownFlush, excusedLateness, now time.Dur
 }
 
 func (t *stallTimeout) get() time.Duration {
-	return max(minStallTimeout, min(t.costs[0], t.costs[1])+t.excusedLateness)
+	return max(minStallTimeout, min(t.costs[0], t.costs[1])+t.excusedLateness, t.excusedPause)
 }

@@ -31,6 +31,14 @@ func (d *diskState) buildReport(now time.Duration) diskReport {
 	return report
 }
 
+// discountPause excludes a pause of this node from the flush in flight, which may have ended
+// at its start. The latency stays at least the recent minimum, which it would otherwise replace.
+func (d *diskState) discountPause(pause, now time.Duration) {
+	if d.inFlight {
+		d.startedAt = max(d.startedAt, min(d.startedAt+pause, now-d.window.getMinimum()))
+	}
+}
+
 // NoteFlushStart records that a log write began. One is in flight at a time.
 func (m *Monitor) NoteFlushStart(now time.Duration) { m.disk.startedAt, m.disk.inFlight = now, true }
 

@@ -22,6 +22,7 @@ func (m *Monitor) Evaluate(now time.Duration) (changed bool) {
 	elapsed := now - m.evaluatedAt
 	m.updateNoise(elapsed)
 	m.discountPause(now)
+	m.updatePauses(elapsed, now)
 	m.self.disk = m.disk.buildReport(now)
 	for _, node := range m.nodes {
 		if node != m.self {

@@ -20,6 +20,8 @@ type linkState struct {
 	echoDelay time.Duration
 	// connectDeadline is the time before which a new peer is not Down. It is zero after the first echo.
 	connectDeadline time.Duration
+	// disconnectedAt is when a connection to the peer last closed, or zero.
+	disconnectedAt time.Duration
 
 	window          minimumWindow
 	latest, average time.Duration
@@ -74,14 +76,25 @@ func (m *Monitor) discountPause(now time.Duration) {
 	}
 }
 
-func (m *Monitor) updateReachability(node *nodeState, now time.Duration) {
+// measureSilence returns the time for which frames have not flowed in one of the directions.
+func (m *Monitor) measureSilence(node *nodeState, now time.Duration) time.Duration {
 	link := &node.link
-	roundTrip, echoDelay := link.window.getMinimum(), link.echoDelay
+	echoDelay := link.echoDelay
 	// For one round trip after a local pause, echoes report our own silence.
-	if link.reachable && now-m.resumedAt < m.config.DownTimeout+roundTrip {
+	if link.reachable && now-m.resumedAt < m.config.DownTimeout+link.window.getMinimum() {
 		echoDelay -= m.pauseDuration
 	}
-	reachable := link.connectDeadline == 0 && max(now-link.echoedAt, echoDelay) <= m.config.DownTimeout+m.computeMargin(node)
+	return max(now-link.echoedAt, echoDelay)
+}
+
+func (m *Monitor) updateReachability(node *nodeState, now time.Duration) {
+	link := &node.link
+	roundTrip := link.window.getMinimum()
+	timeout := m.config.DownTimeout + m.computeMargin(node)
+	if link.reachable {
+		timeout = max(timeout, m.computeExcusedPause(node))
+	}
+	reachable := link.connectDeadline == 0 && m.measureSilence(node, now) <= timeout
 	// The margin depends on which peers are reachable, so only a new echo restores a link.
 	reachable = reachable && (link.reachable || link.echoedAt > link.reachableAt)
 	if reachable != link.reachable {

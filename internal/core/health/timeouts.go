@@ -108,3 +108,18 @@ const (
 	// A delay of 800 ms therefore remains a fault under any load.
 	maxExcess = 48 * time.Millisecond
 )
+
+// Pauses by a host. journal/k334-elections-on-noisy-hosts.md has the measurements.
+const (
+	// A cell whose peak is at most quietCellPeak excuses no pause. Pacing and garbage collection stay below it.
+	quietCellPeak = 10 * time.Millisecond
+	// The pauses that are too rare to learn from are up to pausePerPeakFactor times the rest of the cell's peak,
+	// and up to longestPauseFactor times the longest one of about the last pauseDecayTime.
+	pausePerPeakFactor = 50
+	longestPauseFactor = 3
+	pauseDecayTime     = time.Minute
+	// maxExcusedPause is about the p99.9 of a bare round trip between such machines. A delay of 800 ms remains a fault.
+	maxExcusedPause = 500 * time.Millisecond
+	// minOutageCount silent members can leave a shard without a fast quorum, which no client can wait out.
+	minOutageCount = 3
+)

@@ -110,6 +110,16 @@ func (s *shardPlan) computeReturnDelay(replaced *member) time.Duration {
 	return firstReturnDelay
 }
 
+// computeReturnTime returns when the shard may return to the leader that this one replaced. Among machines that their hosts
+// pause, one that was late is likely to be late again for minutes, and each attempt costs two elections.
+func (s *shardPlan) computeReturnTime(replaced *member) time.Duration {
+	returnAt := s.state.leadingSince + s.computeReturnDelay(replaced)
+	if replaced.verdict.FollowsShutdown {
+		return returnAt
+	}
+	return max(returnAt, max(s.state.leadingSince, replaced.verdict.Since)+returnDelayPerPause*s.monitor.GetOrdinaryPause())
+}
+
 // isReturnPending reports that a replaced member is joining again or is about to, or that the limit on changes delays a replica's move.
 // The next leader may have been away itself. It would date the changes that it missed at its own return, and delay that member by a whole damping.Window.
 func (s *shardPlan) isReturnPending() bool {
@@ -124,7 +134,7 @@ func (s *shardPlan) planHandoverToDesignated(designated *member) Action {
 	}
 	// A leader that was replaced for one short stall gets no verdict, and stalls come in bursts.
 	isStraightBack := designated.id == s.view.PreviousLeader && s.view.Table.Epoch == s.state.firstEpoch
-	if isStraightBack && s.suppressUntil(changeLeadership, designated.id, s.state.leadingSince+s.computeReturnDelay(designated)) {
+	if isStraightBack && s.suppressUntil(changeLeadership, designated.id, s.computeReturnTime(designated)) {
 		return Action{}
 	}
 	self, level := findMember(s.members, s.self), optional

@@ -34,6 +34,8 @@ const (
 	takeoverBackoff = 10 * time.Second
 	// firstReturnDelay applies instead to a shard without a recent return, if the stall got a verdict and therefore a probation.
 	firstReturnDelay = 4 * time.Second
+	// returnDelayPerPause times the cell's ordinary pause is a lower bound of both: up to two minutes.
+	returnDelayPerPause = 240
 )
 
 // Load.

@@ -184,14 +184,15 @@ func (n *Node) start() error {
 	n.duplicateCheck.pending, n.duplicateCheck.markPassed = context.WithCancel(context.Background())
 	n.closeOnce = sync.OnceValue(n.shutDown)
 	n.mesh = mesh.New(mesh.Config{
-		Self:          n.id,
-		Dial:          n.dialPeer,
-		DropsTo:       n.config.Faults.DropsTo,
-		Deliver:       n.inbox.pushFrame,
-		NoteConnected: n.notePeerConnected,
-		GetName:       n.getNodeName,
-		TickInterval:  time.Second,
-		Logger:        n.logger,
+		Self:             n.id,
+		Dial:             n.dialPeer,
+		DropsTo:          n.config.Faults.DropsTo,
+		Deliver:          n.inbox.pushFrame,
+		NoteConnected:    n.notePeerConnected,
+		NoteDisconnected: n.notePeerDisconnected,
+		GetName:          n.getNodeName,
+		TickInterval:     time.Second,
+		Logger:           n.logger,
 	})
 	n.loop = &eventLoop{node: n, startTime: time.Now(), stopped: make(chan struct{})}
 	n.loop.credits = newCreditCarrier(n.loop)

@@ -20,6 +20,7 @@ type testNode struct {
 	other                                    *testNode
 	refusesDials, dropsFrames, refusesFrames atomic.Bool
 	dialCount, frameCount, connectionCount   atomic.Int64
+	disconnectionCount                       atomic.Int64
 }
 
 func (n *testNode) dialOther(context.Context, quorum.NodeID) (*transport.Conn, uint64, error) {
@@ -54,14 +55,15 @@ func runWithPair(t *testing.T, test func(t *testing.T, low, high *testNode)) {
 		low.other, high.other = high, low
 		for _, node := range []*testNode{low, high} {
 			node.Mesh = New(Config{
-				Self:          node.id,
-				Dial:          node.dialOther,
-				DropsTo:       func(quorum.NodeID) bool { return node.dropsFrames.Load() },
-				Deliver:       node.deliverFrame,
-				NoteConnected: func(quorum.NodeID) { node.connectionCount.Add(1) },
-				GetName:       func(quorum.NodeID) string { return "other" },
-				TickInterval:  time.Second,
-				Logger:        slog.New(slog.DiscardHandler),
+				Self:             node.id,
+				Dial:             node.dialOther,
+				DropsTo:          func(quorum.NodeID) bool { return node.dropsFrames.Load() },
+				Deliver:          node.deliverFrame,
+				NoteConnected:    func(quorum.NodeID) { node.connectionCount.Add(1) },
+				NoteDisconnected: func(quorum.NodeID) { node.disconnectionCount.Add(1) },
+				GetName:          func(quorum.NodeID) string { return "other" },
+				TickInterval:     time.Second,
+				Logger:           slog.New(slog.DiscardHandler),
 			})
 			defer node.Close()
 		}
@@ -106,6 +108,16 @@ func TestRestartedPeerReplacesStaleConnection(t *testing.T) {
 		stale, _ := transport.Pipe()
 		low.addLink(high.id, &link{conn: stale, bootID: 99, dialed: true})
 		expectCount(t, "frame count", high.sendFrames(5)+low.sendFrames(5), 9)
+	})
+}
+
+func TestClosedConnectionIsReported(t *testing.T) {
+	runWithPair(t, func(t *testing.T, low, high *testNode) {
+		low.sendFrames(5)
+		expectCount(t, "disconnection count", low.disconnectionCount.Load(), 0)
+		high.Close()
+		synctest.Wait()
+		expectCount(t, "disconnection count after the peer's end", low.disconnectionCount.Load(), 1)
 	})
 }
 

@@ -1,0 +1,72 @@
+# Healthy clusters replaced their leaders constantly (K334, K226)
+
+## How it showed
+
+The project's runs on 300 virtual machines had 18 to 64 elections per second with no fault, against a target of 3, and up to 12 vote changes against 0.6.
+An independent model-run test of the limits saw 12 to 40 takeovers per second among 63 busy nodes on shared CPUs.
+
+## Reproduction
+
+[`noisyhosts`](../internal/testsupport/sim/noisy_hosts.go) simulates cells of nine machines with 1, 2 and 4 cores. The average machine is paused for 10% of the time and the worst tenth for 40%,
+and a machine's share changes about every 3 minutes. The lengths of the pauses follow a Lomax distribution of shape 3, fitted to the real echo. Clients are not paused, so the latencies are below the real ones.
+
+| | Echo p99 / p99.9, ms | Elections/s per 300 nodes | Takeovers; returns | Vote changes/s |
+|---|---|---|---|---|
+| Real machines | 83 to 183 / 240 to 500 | 18 to 64 | About half each | Up to 12 |
+| The model, 11 seeds of a minute | 135 / 297 | 68 | 34; 32 | 21 |
+
+## Causes
+
+1. **The excused lateness ended at about 200 ms,** because a peak is at most 48 ms. The pauses have a heavy tail, and each one beyond that limit emptied a node.
+2. **A pause during a flush passed for a slow disk,** which is a verdict of Slow and a probation of 16 s.
+3. **A verdict on the tail moved votes,** although the late machines change as their hosts' load does.
+4. **Shards returned after 4 to 16 s,** to a host that was still busy.
+
+## Fix
+
+| Change | Rule |
+|---|---|
+| The *ordinary pause* is a lower bound of the stall timeout and of the time to Down | The least of 50 x (the cell's peak - 10 ms), 3 x the longest silence of about a minute, and 500 ms |
+| It does not apply to what a host cannot explain | A closed connection, or three peers that fall silent at once, which can take a shard's fast quorum |
+| A node's own pause is not part of its flush | Above 48 ms |
+| A verdict on the tail moves leaders and no votes | While the ordinary pause is at least 96 ms, the highest level of lateness |
+| A shard returns later to the leader that it left | 240 x the ordinary pause after that node's last fault, unless it had shut down or the votes have moved |
+
+The first term is zero in a quiet cell, whatever a minority does. The second keeps bounded noise, such as long iterations, from excusing long pauses. The state is a few numbers per node.
+
+## What each step gained
+
+Per second and 300 nodes, with 11 to 28 seeds of a minute. The seeds' pauses differ between the rows, and one cell with three bad hosts decides a row's vote changes.
+
+| Build | Elections | Takeovers | Vote changes | Healthy write p99.9, ms | Write p99.9 in the first second of one silent node |
+|---|---|---|---|---|---|
+| Before | 68 | 34 | 21 | 94 | 143 |
+| All but the later return | 12.4 | 0.6 | 10 | 176 | 541 |
+| The same with a limit of 700 ms | 7.5 | 0 | 7 | 192 | 729 |
+| With the later return, and 6 x the longest silence | 1.6 | 0.2 | 0 | 126 | |
+| **Final: 3 x the longest silence** | 4.3 | 0.3 | 3.3, all in one of 28 cells | 156 | |
+
+A factor of 6 failed `TestOverloadMakesNoNodeFaulty`: after pauses of 130 ms, a dead node was not Down within 400 ms. The limit of 700 ms would hardly mask a delay of 800.
+
+Real processes on seven CPUs, one run each, at `add` 3,000/s or `transfer` 5,000 and then 40,000/s:
+
+| Case | Elections | Takeovers | Vote changes | p99 of the median second, ms |
+|---|---|---|---|---|
+| 9 nodes paused by signals as in the model, 30 s | 95, now 0 | 50, now 0 | 48, now 0 | 41, now 51 |
+| 27 nodes and 1,000 shards into an overload, 27 s | 91, now 0 | 30, now 0 | 0 | 1,463, now 1,936 in the overload |
+
+## Cost
+
+**A pause and the onset of a silent fault cannot be told apart before the pause ends.** So on such hosts one node that hangs, loses power or turns 800 ms slow delays its shards' writes for 500 ms instead of about 150,
+and the healthy p99.9 includes the pauses that takeovers used to mask. It stays below the echo's.
+
+Quiet cells are unchanged. The simulator's four onsets of nine nodes repeat to the millisecond without noise and with `--noise 10ms`. With `--noise 30ms`, the first second of one slow node has a p99.9 of 130 ms instead of 90, and the other three are no slower.
+
+## What remains
+
+- Leaders still leave a machine that becomes starved or keeps stalling, and return later. In the model that alone is about 2.7 elections per second. [It is worth that](starved-nodes.md).
+- A cell needs 2 to 4 s to learn of new noise. A verdict on the tail in that time still moves votes, and those of the one cell above began so.
+
+## Tests
+
+`noisy_hosts_test.go` has the scripted schedules, `pauses_test.go` the rules, and `pause_mutants_test.go` five mutants.

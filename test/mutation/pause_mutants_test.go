@@ -1,0 +1,27 @@
+package mutation
+
+func init() {
+	const pausesFile, simPackage, healthPackage = "core/health/pauses.go", "testsupport/sim", "core/health"
+	mutants = append(mutants,
+		mutant{
+			name: "takeover_ignores_excused_pause", file: "core/engine/stall_timeout.go", testPackage: simPackage, testName: "TestOrdinaryPauseOfAHostCausesNoElection",
+			original: ", t.excusedPause)", replacement: ")",
+		},
+		mutant{
+			name: "outage_passes_for_a_pause", file: pausesFile, testPackage: simPackage, testName: "TestFaultsAreMaskedOnPausingHosts",
+			original: "m.pauses.isOutage || ",
+		},
+		mutant{
+			name: "kill_passes_for_a_pause", file: pausesFile, testPackage: simPackage, testName: "TestFaultsAreMaskedOnPausingHosts",
+			original: "peer.link.disconnectedAt = now",
+		},
+		mutant{
+			name: "quiet_cell_excuses_pauses", file: pausesFile, testPackage: healthPackage, testName: "TestMinorityExcusesNoPause",
+			original: "pausePerPeakFactor*max(m.cellPeak-quietCellPeak, 0), ",
+		},
+		mutant{
+			name: "long_fault_passes_for_noise", file: pausesFile, testPackage: healthPackage, testName: "TestPausesAreExcusedOnlyAfterALongOneAndWhileTheNoiseLasts",
+			original: "pause <= maxExcusedPause", replacement: "true",
+		},
+	)
+}
