@@ -16,6 +16,9 @@ import (
 // and leaves time to refuse the payment within a router's default timeout.
 const minVoteTimeout = 3 * time.Second
 
+// minResendDelay precedes the second resend of the Prepares that were refused for overload. It doubles with each further one.
+const minResendDelay = 40 * time.Millisecond
+
 type attemptState uint8
 
 const (
@@ -63,7 +66,10 @@ type attempt[Request any] struct {
 	startedAt, changedAt time.Duration
 	// waitDeadline is 0 until the attempt meets a reservation.
 	waitDeadline time.Duration
-	isCongested  bool
+	// resendAt is the earliest time at which a tick sends Prepares, and resendDelay the wait after the next refusal for overload.
+	resendAt, resendDelay time.Duration
+	isResendDeferred      bool
+	isCongested           bool
 }
 
 // StartAttempt sends the Prepares of plan, or refuses request. body is its encoded write, which the attempt keeps.
@@ -151,8 +157,18 @@ func (c *Coordinator[Request]) completePrepare(result *StepResult) {
 		// A new attempt would have to pass every shard at once, which one with many keys may never do.
 		answered.state = voterUnasked
 		running.isCongested = true
+		running.deferResend(c.host.GetNow())
 	default:
 		c.failAfterError(running, answered, result)
+	}
+}
+
+// deferResend follows a refusal for overload. Those that arrive before the resend count as one.
+func (a *attempt[Request]) deferResend(now time.Duration) {
+	if !a.isResendDeferred {
+		a.isResendDeferred = true
+		a.resendAt = now + a.resendDelay
+		a.resendDelay = max(2*a.resendDelay, minResendDelay)
 	}
 }
 
@@ -216,7 +232,7 @@ func (c *Coordinator[Request]) abortAttempt(aborted *attempt[Request]) {
 
 func (c *Coordinator[Request]) abortPosting(aborted *attempt[Request], asked *voter) {
 	if asked.acceptance.Version != 0 {
-		c.sendAbort(aborted.id, asked.acceptance.Version, asked.key)
+		c.sendAbort(purposeAbort, aborted.id, asked.acceptance.Version, asked.key)
 	}
 }
 
@@ -274,7 +290,11 @@ func (c *Coordinator[Request]) tickAttempts() {
 			maxHash := running.getMaxAskedHash()
 			late := slices.IndexFunc(running.voters, func(asked voter) bool { return asked.state != voterAnswered && asked.keyHash <= maxHash })
 			c.failAttemptFor(running, &running.voters[late])
-		case running.awaitedCount+running.acceptedCount < len(running.voters):
+		case running.awaitedCount+running.acceptedCount == len(running.voters):
+		case c.host.IsExpired(running.request):
+			c.failAttempt(running, command.StatusExhausted, command.RefusalQueueFull, command.DeadlineMessage)
+		case now >= running.resendAt:
+			running.isResendDeferred = false
 			c.sendPrepares(running)
 		}
 		return running.state == attemptEnded

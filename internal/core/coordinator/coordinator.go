@@ -34,6 +34,8 @@ type Host[Request any] interface {
 	GetAppliedIndex() uint64
 	// GetSilenceTimeout returns the time in which a shard that is as fast as this one answers a step, even after an election.
 	GetSilenceTimeout() time.Duration
+	// IsExpired reports that the caller of request has stopped waiting.
+	IsExpired(request Request) bool
 	// SubmitVotes routes the encoded write again, with votes. It neither retains nor modifies body.
 	SubmitVotes(request Request, body, votes []byte)
 	// ProposeEntry returns the index of entry, or 0 if the leader cannot log it now.
@@ -128,7 +130,7 @@ func (c *Coordinator[Request]) canSend(id quorum.ShardID) bool {
 func (c *Coordinator[Request]) sendStep(tag Tag, kind command.Kind, key []byte) {
 	tag.Source = c.host.GetShard()
 	tag.sentAt = c.host.GetNow()
-	c.node.noteSend(tag.Destination, tag.sentAt)
+	c.node.noteSend(&tag)
 	step := &c.node.step
 	step.Kind = kind
 	step.Key = key
@@ -139,10 +141,11 @@ func (c *Coordinator[Request]) sendStep(tag Tag, kind command.Kind, key []byte) 
 }
 
 // sendAbort ends a pending posting. It is sent once, since the posting's shard inquires if it is lost.
-func (c *Coordinator[Request]) sendAbort(id command.AttemptID, version uint64, key []byte) {
-	destination := c.host.FindShard(command.HashKey(key))
+func (c *Coordinator[Request]) sendAbort(cause purpose, id command.AttemptID, version uint64, key []byte) {
+	keyHash := command.HashKey(key)
+	destination := c.host.FindShard(keyHash)
 	if c.canSend(destination) {
 		c.node.value = command.AppendFinish(c.node.value[:0], 0, &command.PostingChange{AttemptID: id, Version: version, Step: command.FinishAbort}, nil)
-		c.sendStep(Tag{Destination: destination, purpose: purposeAbort}, command.Finish, key)
+		c.sendStep(Tag{Destination: destination, ID: id, keyHash: keyHash, purpose: cause}, command.Finish, key)
 	}
 }

@@ -34,6 +34,7 @@ type leader struct {
 	settled []command.SettledDecision
 	// routedCount counts the calls of FindShard.
 	routedCount int
+	isExpired   bool
 }
 
 func startLeader() *leader {
@@ -53,6 +54,7 @@ func (l *leader) GetLedger() *ledger.State                { return l.ledger }
 func (l *leader) GetSnapshotNumber() uint64               { return 0 }
 func (l *leader) GetAppliedIndex() uint64                 { return 0 }
 func (l *leader) GetSilenceTimeout() time.Duration        { return silenceTimeout }
+func (l *leader) IsExpired(int) bool                      { return l.isExpired }
 func (l *leader) SubmitVotes(int, []byte, []byte)         { l.votedCount++ }
 func (l *leader) Respond(_ int, result *command.Result)   { l.results = append(l.results, *result) }
 func (l *leader) FailWaiter(int, coordinator.WaitFailure) { panic("the shard has no decision") }
@@ -138,6 +140,31 @@ func TestOverloadedVoterIsAskedAgainInTheSameAttempt(t *testing.T) {
 	l.answerStep(2, command.Result{Version: 8})
 	if l.votedCount != 1 || len(l.results) != 0 {
 		t.Fatalf("%d votes are submitted and the results are %+v; expected the votes", l.votedCount, l.results)
+	}
+}
+
+func TestResendsOfRefusedPrepareBackOff(t *testing.T) {
+	l := startLeader()
+	l.startPayment("shop")
+	for answeredCount := 0; len(l.results) == 0; l.advanceTime(20 * time.Millisecond) {
+		for ; answeredCount < len(l.steps); answeredCount++ {
+			l.answerStep(answeredCount, command.Result{Status: command.StatusExhausted, Refusal: command.RefusalQueueFull})
+		}
+	}
+	if len(l.steps) != 6 || l.results[0].Refusal != command.RefusalQueueFull {
+		t.Fatalf("%d Prepares were sent and the results are %+v; expected 6, and a refusal for overload", len(l.steps), l.results)
+	}
+}
+
+func TestNoPrepareIsResentAfterDeadline(t *testing.T) {
+	l := startLeader()
+	l.startPayment("shop", "fees")
+	l.answerStep(0, command.Result{Version: 7})
+	l.answerStep(1, command.Result{Status: command.StatusExhausted, Refusal: command.RefusalQueueFull})
+	l.isExpired = true
+	l.Tick(1)
+	if len(l.steps) != 3 || l.countFinishes() != 1 || len(l.results) != 1 {
+		t.Fatalf("the steps are %+v and the results %+v; expected one abort and one refusal", l.steps, l.results)
 	}
 }
 

@@ -1,6 +1,7 @@
 package coordinator
 
 // A posting never times out by itself, since its payment may be decided. Its shard asks the coordinator instead.
+// The router repeats a step until it is answered, so a second one for the same posting would only add load to a shard that is slow.
 
 import (
 	"time"
@@ -11,6 +12,8 @@ import (
 const (
 	// inquiryDelay is the interval between the rounds of inquiries. A posting is asked about once it has lasted for a whole one.
 	inquiryDelay = 500 * time.Millisecond
+	// congestedInquiryDelay replaces it while the node's steps get marks, since postings are then old only because nodes are busy.
+	congestedInquiryDelay = 4 * inquiryDelay
 	// maxInquiriesPerRound bounds the work of one tick. The rounds take turns among the postings.
 	maxInquiriesPerRound = 4 * maxResendsPerTick
 )
@@ -23,9 +26,16 @@ type inquiries struct {
 	skippedCount int
 }
 
+func (n *Node) getInquiryDelay(now time.Duration) time.Duration {
+	if now < n.congestedUntil {
+		return congestedInquiryDelay
+	}
+	return inquiryDelay
+}
+
 func (c *Coordinator[Request]) tickInquiries(nextVersion uint64) {
 	state, now := c.host.GetLedger(), c.host.GetNow()
-	if state.CountPendingPostings() == 0 || now-c.inquiries.startedAt < inquiryDelay && c.inquiries.endVersion != 0 {
+	if state.CountPendingPostings() == 0 || now-c.inquiries.startedAt < c.node.getInquiryDelay(now) && c.inquiries.endVersion != 0 {
 		return
 	}
 	last := c.inquiries
@@ -37,7 +47,7 @@ func (c *Coordinator[Request]) tickInquiries(nextVersion uint64) {
 		}
 		oldCount++
 		destination := c.host.FindShard(posting.CoordinatorHash)
-		if oldCount <= last.skippedCount || !c.canSend(destination) {
+		if oldCount <= last.skippedCount || c.node.isInquired(postingID{posting.AttemptID, posting.GetKeyHash()}) || !c.canSend(destination) {
 			continue
 		}
 		c.node.value = posting.AttemptID.AppendTo(c.node.value[:0])
@@ -57,6 +67,6 @@ func (c *Coordinator[Request]) completeInquiry(result *StepResult) {
 	}
 	posting := c.host.GetLedger().FindPendingPosting(result.ID, result.keyHash)
 	if posting != nil {
-		c.sendAbort(posting.AttemptID, posting.Version, posting.GetKey())
+		c.sendAbort(purposeInquiredAbort, posting.AttemptID, posting.Version, posting.GetKey())
 	}
 }

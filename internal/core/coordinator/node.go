@@ -34,9 +34,9 @@ type Sender interface {
 // Tag says what a step was sent for.
 type Tag struct {
 	Source, Destination quorum.ShardID
-	// ID is that of the attempt of a Prepare or an Inquire, and that of the decision of a Finish.
+	// ID is that of the attempt of a Prepare, an Inquire or an abort, and that of the decision of a Finish.
 	ID command.AttemptID
-	// keyHash is that of the posting that an Inquire was sent for.
+	// keyHash is that of the posting that an Inquire, or the abort after it, was sent for.
 	keyHash uint64
 	sentAt  time.Duration
 	purpose purpose
@@ -51,7 +51,20 @@ const (
 	purposeFinish
 	purposeAbort
 	purposeInquire
+	// purposeInquiredAbort is the abort that a shard sends to itself, after the rejection of an Inquire.
+	purposeInquiredAbort
 )
+
+// postingID names the postings that one attempt has at one key.
+type postingID struct {
+	attemptID command.AttemptID
+	keyHash   uint64
+}
+
+// getInquiredPosting returns the posting of a step that belongs to an inquiry.
+func (t *Tag) getInquiredPosting() (id postingID, found bool) {
+	return postingID{t.ID, t.keyHash}, t.purpose == purposeInquire || t.purpose == purposeInquiredAbort
+}
 
 // StepResult is the end of one Sender.SendPaymentStep.
 type StepResult struct {
@@ -67,6 +80,11 @@ type StepResult struct {
 // BuildStepResult keeps no reference to result.
 func BuildStepResult(tag Tag, result *command.Result) StepResult {
 	return StepResult{tag, result.GetStepAnswer(), result.Version, result.Status, result.Reason, result.Refusal, result.IsCongested}
+}
+
+// GetStatus returns what the result says about the load of its destination.
+func (r *StepResult) GetStatus() (status command.Status, refusal command.Refusal, isCongested bool) {
+	return r.status, r.refusal, r.isCongested
 }
 
 // destination is what a node knows of a shard that it sends steps to.
@@ -89,6 +107,11 @@ type Node struct {
 	inFlightCount int
 	attemptCount  uint64
 	contended     contendedKeys
+	// congestedUntil is inquiryDelay after the latest result with a mark.
+	congestedUntil time.Duration
+	// inquired has the postings whose Inquire, or the abort after it, is in flight, and so at most inFlightCount.
+	// It outlasts a term, because an overloaded shard changes its leader while those steps still wait.
+	inquired map[postingID]struct{}
 	// step and value live here because they would otherwise escape to the heap.
 	step  command.Command
 	value []byte
@@ -125,8 +148,19 @@ func (n *Node) isFull(id quorum.ShardID, quarters int) bool {
 	return count >= limit/destinationShareDivisor || n.inFlightCount >= limit && count >= max(n.MaxSteps/reservedShareDivisor, 1)
 }
 
-func (n *Node) noteSend(id quorum.ShardID, now time.Duration) {
-	state := n.getDestination(id)
+func (n *Node) isInquired(id postingID) bool {
+	_, found := n.inquired[id]
+	return found
+}
+
+func (n *Node) noteSend(tag *Tag) {
+	if posting, ok := tag.getInquiredPosting(); ok {
+		if n.inquired == nil {
+			n.inquired = map[postingID]struct{}{}
+		}
+		n.inquired[posting] = struct{}{}
+	}
+	state, now := n.getDestination(tag.Destination), tag.sentAt
 	// A silence continues across the failure of the last step in flight, unless that is too old to say anything.
 	if state.inFlightCount == 0 && (state.awaitedSince == 0 || now-state.endedAt > inquiryDelay) {
 		state.awaitedSince = now
@@ -141,9 +175,15 @@ func (n *Node) NoteResult(result *StepResult, now time.Duration) {
 	if state.inFlightCount == 0 {
 		invariant.Failf("a step from shard %d to shard %d has ended with none in flight", result.Source, result.Destination)
 	}
+	if posting, ok := result.getInquiredPosting(); ok {
+		delete(n.inquired, posting)
+	}
 	state.inFlightCount--
 	n.inFlightCount--
 	state.endedAt = now
+	if result.isCongested {
+		n.congestedUntil = now + inquiryDelay
+	}
 	if result.status.IsDefinite() {
 		sample := now - result.sentAt
 		state.latency = max(sample, state.latency-(state.latency-sample)/latencyDecayDivisor)

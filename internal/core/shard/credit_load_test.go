@@ -15,6 +15,11 @@ func (e *Env) answerCredit(id quorum.ShardID, result command.Result) {
 	e.NoteCreditResult(new(BuildCreditResult(id, command.Delivery{}, &result)))
 }
 
+// isTransitFull reports whether a debit for the shard id must wait for earlier credits. deadline is its caller's, or 0.
+func (e *Env) isTransitFull(id quorum.ShardID, deadline time.Duration) bool {
+	return e.exceedsTransitDelay(id, e.getTransitDelay(deadline))
+}
+
 // buildLoadedEnv returns a node that completes 100 credits per interval, and has creditCount in flight to each of destinationCount shards.
 func buildLoadedEnv(destinationCount, creditCount int, isCongested bool) *Env {
 	env := &Env{}

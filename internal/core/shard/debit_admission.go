@@ -69,7 +69,7 @@ func (s *Shard) proposeChange(admitted request, write *command.Command, body []b
 	}
 	var refusal command.Result
 	if len(to) > 0 && write.Kind != command.Void && write.ShardCount != 0 && int(write.ShardCount) == s.env.DataShardCount {
-		refusal = s.checkDestination(to, admitted.deadline)
+		refusal = s.checkDestination(to, s.getKindDelay(admitted, write.Kind))
 	}
 	switch {
 	case refusal.Status == command.StatusOK || write.Kind == command.Transfer && s.machine.getOutcomes().HasRecord(write, command.PeekCheck(body)):
@@ -83,8 +83,8 @@ func (s *Shard) proposeChange(admitted request, write *command.Command, body []b
 	return true
 }
 
-// checkDestination returns the refusal of a debit for the key to, or the zero Result. deadline is the caller's, or 0.
-func (s *Shard) checkDestination(to []byte, deadline time.Duration) command.Result {
+// checkDestination returns the refusal of a debit for the key to, or the zero Result. Its credit may wait for delay.
+func (s *Shard) checkDestination(to []byte, delay time.Duration) command.Result {
 	toHash := command.HashKey(to)
 	id := command.FindDataShard(toHash, s.env.DataShardCount)
 	switch {
@@ -92,7 +92,7 @@ func (s *Shard) checkDestination(to []byte, deadline time.Duration) command.Resu
 		var refusal command.Result
 		ledger.RefuseReserved(&refusal)
 		return refusal
-	case s.isLinkOverloaded(id) || s.env.isTransitFull(id, deadline):
+	case s.isLinkOverloaded(id) || s.env.exceedsTransitDelay(id, delay):
 		return command.Result{Status: command.StatusExhausted, Refusal: command.RefusalQueueFull, Message: "the shard of `to` is overloaded: too many credits wait for it"}
 	case id == s.GetShard() || s.deliveries.hasOpenDelivery(id) || !s.isDestinationSuspect(id):
 		return command.Result{}

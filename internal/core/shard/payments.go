@@ -108,6 +108,9 @@ func (s *Shard) startAttempt(admitted request, write *command.Command, check com
 	if !s.machine.getPayments().PlanAttempt(write, admitted.keyHash, check, &plan) {
 		return false
 	}
+	if s.refuseOverloadingAttempt(admitted, write.Kind, &plan) {
+		return true
+	}
 	s.getCoordinator().StartAttempt(paymentCaller{admitted, write.Kind}, encodeChecked(write, check), &plan, s.env.Host.GetAnchorBootID())
 	return true
 }
@@ -202,7 +205,12 @@ func (h *coordinatorHost) GetSilenceTimeout() time.Duration {
 }
 
 func (h *coordinatorHost) SendPaymentStep(tag coordinator.Tag, step *command.Command) {
+	h.env.addTransitRequest(tag.Destination)
 	h.env.Host.SendPaymentStep(tag, step)
+}
+
+func (h *coordinatorHost) IsExpired(caller paymentCaller) bool {
+	return caller.deadline != 0 && h.env.Now >= caller.deadline
 }
 
 // SubmitVotes restarts the caller's timeouts, as the end of a search does: it has been in no queue.
