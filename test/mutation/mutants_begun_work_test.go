@@ -21,6 +21,7 @@ func init() {
 		{name: "busy_link_is_throttled", file: "core/shard/delivery.go", original: "return s.isLinkStalled(destination) ||", replacement: "return s.isSilentSince(s.deliveries.links.FindEnd(destination).progressAt) ||", testName: "TestBusyLinkResendsAllOfItsCredits"},
 		{name: "one_answer_ends_mark", file: "core/admission/in_flight.go", original: "|| f.isMarked && now-f.markedAt < markLifetime", testName: "TestOneUnmarkedAnswerAdmitsNoDebit"},
 		{name: "late_writes_are_not_limited", file: "core/shard/deadlines.go", original: "if s.env.result.Status.IsDefinite() {", replacement: "if false {", testName: "TestLateWritesLimitOnlyThoseWithAShortTimeout"},
+		{name: "iteration_ignores_timeouts", file: queue, original: "q.limit.noteRequest(request.Deadline, now)", testName: "TestLongIterationsShrinkOnlyForShortTimeouts"},
 		{name: "congested_link_debits", file: creditLoad, original: "credits.IsMarked() &&", replacement: "false &&", testName: "TestCongestedLinkRefusesBeforeTheDebit"},
 	} {
 		added.testPackage = "core/engine"

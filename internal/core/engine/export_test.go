@@ -7,3 +7,6 @@ func (e *Engine) GetArchiveRoomForTest() uint64 { return e.shardLimits.getArchiv
 
 // GetMonotonicTime returns the time of the current iteration.
 func (e *Engine) GetMonotonicTime() time.Duration { return e.now.Monotonic }
+
+// GetIterationWeight returns the weight that the current iteration has started.
+func (e *Engine) GetIterationWeight() int { return e.queue.startedWeight }

@@ -92,6 +92,7 @@ type requestQueue struct {
 	queuedCount int
 	// startedWeight is counted since SetTime.
 	startedWeight int
+	limit         iterationLimit
 	bodyChunk     []byte
 }
 
@@ -103,9 +104,11 @@ func (e *Engine) Submit(request Request) {
 	queue := &q.classes[class]
 	if class == classBegun {
 		request.Deadline = 0
+	} else {
+		q.limit.noteRequest(request.Deadline, now)
 	}
 	switch {
-	case q.queuedCount == 0 && q.startedWeight < e.options.MaxIterationWeight:
+	case q.queuedCount == 0 && q.startedWeight < q.limit.weight:
 		weight := request.getWeight()
 		q.startedWeight += weight
 		queue.throughput.AddCompletion(weight, now)
@@ -154,7 +157,7 @@ func (e *Engine) getQueueLimit(class requestClass) int {
 func (e *Engine) HasBacklog() bool { return e.queue.queuedCount > 0 }
 
 func (e *Engine) startQueuedRequests() {
-	q, maxWeight := &e.queue, e.options.MaxIterationWeight
+	q, maxWeight := &e.queue, e.queue.limit.weight
 	if !e.HasBacklog() {
 		return
 	}
