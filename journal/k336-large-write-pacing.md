@@ -30,6 +30,9 @@ Seven nodes, four writers of 64 KiB and the light client shared seven CPUs. The 
 The first rule probably took the delay that the large writes caused for usual. With a queue of 8 MiB, the refused writes were sent again at 150 to 180 MB/s, twelve times their goodput.
 With 32 MiB, and the routers' rules for a busy node from the same day, the clients sent 9 to 18 MB/s.
 
+With the final rates, the known issue's script had 13.3 and then 28.3 ms, and 6.2 and then 16.1; before the fix, 2.9 and then 11.7. `large-writes-64` had 84 against 37 alone,
+and `large-writes-8` **67** against 7.9 at only 5.3 MiB/s, with a read p99 of 32. That stall does not follow the rate, and is not explained. So **the limit of three times still needs a quiet machine to be confirmed.**
+
 **Cost.** Large writes beside small ones are slower wherever they delay them, here by half or more. Writers with more in flight than the rate carries within their timeout get refusals:
 1,024 compare-and-sets of 64 KiB with a timeout of 10 s failed at over a fifth in runs of 14 and 23 s. Large writes alone are not paced.
 

@@ -34,8 +34,7 @@ var workClasses = [workClassCount]struct {
 }
 
 const (
-	// The budget is at least minBudgetCores, and minLoopShare of the loop's own CPU time. A change costs a consumer's
-	// node a few percent of what it cost the loops, so the feed outruns the writes at any load.
+	// The budget is at least minBudgetCores, and minLoopShare of the loop's own CPU time, so that it rises with the writes that a consumer must read.
 	minBudgetCores = 0.02
 	minLoopShare   = 0.1
 	// A wake-up on an idle CPU takes up to wakeUpAllowance. The loop is delayed if its other waits exceed maxWaitShare of the time.
