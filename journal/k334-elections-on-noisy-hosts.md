@@ -29,7 +29,8 @@ and a machine's share changes about every 3 minutes. The lengths of the pauses f
 | The *ordinary pause* is a lower bound of the stall timeout and of the time to Down | The least of 50 x (the cell's peak - 10 ms), 3 x the longest silence of about a minute, and 500 ms |
 | It does not apply to what a host cannot explain | A closed connection, or three peers that fall silent at once, which can take a shard's fast quorum |
 | A node's own pause is not part of its flush | Above 48 ms |
-| A verdict on the tail moves leaders and no votes | While the ordinary pause is at least 96 ms, the highest level of lateness |
+| A verdict on the tail moves leaders and no votes | Until 16 s after the ordinary pause was last 96 ms, the highest level of lateness |
+| Lateness that steal time explains is no verdict on the tail | From 15 points above the median peer. The rule on [starved nodes](starved-nodes.md) then decides alone |
 | A shard returns later to the leader that it left | 240 x the ordinary pause after that node's last fault, unless it had shut down or the votes have moved |
 
 The first term is zero in a quiet cell, whatever a minority does. The second keeps bounded noise, such as long iterations, from excusing long pauses. The state is a few numbers per node.
@@ -44,11 +45,22 @@ Per second and 300 nodes, with 11 to 28 seeds of a minute. The seeds' pauses dif
 | All but the later return | 12.4 | 0.6 | 10 | 176 | 541 |
 | The same with a limit of 700 ms | 7.5 | 0 | 7 | 192 | 729 |
 | With the later return, and 6 x the longest silence | 1.6 | 0.2 | 0 | 126 | |
-| **Final: 3 x the longest silence** | 4.3 | 0.3 | 3.3, all in one of 28 cells | 156 | |
+| With 3 x the longest silence | 4.3 | 0.3 | 3.3, all in one of 28 cells | 156 | |
 
 A factor of 6 failed `TestOverloadMakesNoNodeFaulty`: after pauses of 130 ms, a dead node was not Down within 400 ms. The limit of 700 ms would hardly mask a delay of 800.
 
-Real processes on seven CPUs, one run each, at `add` 3,000/s or `transfer` 5,000 and then 40,000/s:
+**Other seeds showed that the vote changes were not solved.** A dip of the cell's peak let a verdict on the tail become sustained, so did the first seconds of the noise, and three mildly late nodes passed for a lost fast quorum.
+The 16 s and the rule on steal time followed. These rows meet the same pauses, in 14 seeds of 5 minutes and in 7 seeds of the seconds 15 to 35:
+
+| Build | Elections | Takeovers | Vote changes | Write p99 / p99.9, ms | Seconds 15 to 35: elections; vote changes |
+|---|---|---|---|---|---|
+| Before | 39 | 16 | 18 | 48 / 115 | 58; 69 |
+| Without those two rules | 3.9 | 0.3 | 7.2 | 57 / 159 | 8.8; 24 |
+| **Final** | **3.1** | **0.4** | **1.0** | 60 / 170 | 0; 0 |
+
+Both targets are narrowly missed in the long runs, which include a pause of over 5 s. The rules were chosen on these seeds.
+
+Real processes on seven CPUs, one run each and before the last two rules, at `add` 3,000/s or `transfer` 5,000 and then 40,000/s:
 
 | Case | Elections | Takeovers | Vote changes | p99 of the median second, ms |
 |---|---|---|---|---|
@@ -60,13 +72,19 @@ Real processes on seven CPUs, one run each, at `add` 3,000/s or `transfer` 5,000
 **A pause and the onset of a silent fault cannot be told apart before the pause ends.** So on such hosts one node that hangs, loses power or turns 800 ms slow delays its shards' writes for 500 ms instead of about 150,
 and the healthy p99.9 includes the pauses that takeovers used to mask. It stays below the echo's.
 
+| Write p99.9 in the first second, median of 7 seeds, ms | Before | After |
+|---|---|---|
+| One node 800 ms slow | 126 | 531 |
+| One process killed | 124 | 138 |
+| The worst three of nine nodes 800 ms slow | 2,306 | 1,948 |
+
 Quiet cells are unchanged. The simulator's four onsets of nine nodes repeat to the millisecond without noise and with `--noise 10ms`. With `--noise 30ms`, the first second of one slow node has a p99.9 of 130 ms instead of 90, and the other three are no slower.
 
 ## What remains
 
-- Leaders still leave a machine that becomes starved or keeps stalling, and return later. In the model that alone is about 2.7 elections per second. [It is worth that](starved-nodes.md).
-- A cell needs 2 to 4 s to learn of new noise. A verdict on the tail in that time still moves votes, and those of the one cell above began so.
+- Leaders still leave a machine that becomes starved, and return later. Those handovers and all returns are 2.4 of the model's 3.1 elections per second. [It is worth that](starved-nodes.md).
+- A cell needs 2 to 4 s to learn of new noise. A pause in that time still causes takeovers.
 
 ## Tests
 
-`noisy_hosts_test.go` has the scripted schedules, `pauses_test.go` the rules, and `pause_mutants_test.go` five mutants.
+`noisy_hosts_test.go` has the scripted schedules, `pauses_test.go` the rules, and `pause_mutants_test.go` six mutants.

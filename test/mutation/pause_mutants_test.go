@@ -23,5 +23,9 @@ func init() {
 			name: "long_fault_passes_for_noise", file: pausesFile, testPackage: healthPackage, testName: "TestPausesAreExcusedOnlyAfterALongOneAndWhileTheNoiseLasts",
 			original: "pause <= maxExcusedPause", replacement: "true",
 		},
+		mutant{
+			name: "steal_passes_for_a_tail_fault", file: "core/health/tail.go", testPackage: healthPackage, testName: "TestStallsThatStealExplainsAreNoFault",
+			original: " && !m.isLateByHost()",
+		},
 	)
 }

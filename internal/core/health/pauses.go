@@ -22,6 +22,8 @@ type pauseState struct {
 	longest time.Duration
 	// ordinary is the longest pause that the cell's noise explains.
 	ordinary time.Duration
+	// noisyUntil is a probation after ordinary last reached the highest level of the tail, since the cell's peak has dips.
+	noisyUntil time.Duration
 	// isOutage is true while minOutageCount peers have fallen silent together.
 	isOutage bool
 
@@ -62,6 +64,9 @@ func (m *Monitor) updatePauses(elapsed, now time.Duration) {
 	pauses := &m.pauses
 	pauses.longest = scaleDuration(pauses.longest, float64(pauseDecayTime)/float64(pauseDecayTime+elapsed))
 	pauses.ordinary = min(pausePerPeakFactor*max(m.cellPeak-quietCellPeak, 0), longestPauseFactor*pauses.longest, maxExcusedPause)
+	if pauses.ordinary >= firstLevelLateness<<(levelCount-1) {
+		pauses.noisyUntil = now + m.config.Probation
+	}
 	pauses.ordinaryIntegral += 1000 * pauses.ordinary.Seconds() * elapsed.Seconds()
 	pauses.cellPeakIntegral += 1000 * m.cellPeak.Seconds() * elapsed.Seconds()
 	silentCount := 0

@@ -77,3 +77,19 @@ func TestPauseDuringAFlushIsNoSlowDisk(t *testing.T) {
 		t.Errorf("the verdict is %+v, expected a flush of 4ms", verdict)
 	}
 }
+
+func TestStallsThatStealExplainsAreNoFault(t *testing.T) {
+	r := startCluster(t)
+	r.FrameInterval = 2 * ms
+	r.runWithSteal(6*time.Second, 0.6)
+	for _, node := range r.Nodes[:2] {
+		node.Stalls = healthtest.Disturbance{Percent: 20, Duration: 40 * ms}
+	}
+	r.runWithSteal(10*time.Second, 0.6)
+	if verdict := r.getVerdict(7, 1); verdict.State != health.Healthy || !verdict.IsStarved {
+		t.Errorf("the verdict on the node with steal time is %+v, expected Healthy and starved", verdict)
+	}
+	if verdict := r.getVerdict(7, 2); verdict.State != health.Slow || !verdict.Sustained {
+		t.Errorf("the verdict on the other stalling node is %+v, expected Slow and sustained", verdict)
+	}
+}

@@ -35,7 +35,9 @@ func decodeStealReport(encoded byte) stealReport {
 // starvationState is this node's own.
 type starvationState struct {
 	averageShare float64
-	probation    probation
+	// excessPercent is this node's steal share less the median peer's, or zero if that is unknown.
+	excessPercent int
+	probation     probation
 }
 
 // RecordSteal takes the share, from 0 to 1, of the CPU time that this machine needed during elapsed and did not get.
@@ -48,11 +50,19 @@ func (m *Monitor) RecordSteal(share float64, elapsed, now time.Duration) {
 	if own.isStarved {
 		limitPercent = recoveredExcessPercent
 	}
-	if medianPercent, ok := m.findMedianStealPercent(); ok && int(own.percent) >= medianPercent+limitPercent {
+	state.excessPercent = 0
+	if medianPercent, ok := m.findMedianStealPercent(); ok {
+		state.excessPercent = int(own.percent) - medianPercent
+	}
+	if state.excessPercent >= limitPercent {
 		state.probation.start(m.config.Probation, true, now)
 	}
 	own.isStarved = !state.probation.checkEnd(now)
 }
+
+// isLateByHost reports that this node's host explains why it is later than its peers. Whether it is starved then decides
+// what it loses. A tail fault would also move its votes and replicas, and three of them would pass for a lost fast quorum.
+func (m *Monitor) isLateByHost() bool { return m.starvation.excessPercent >= recoveredExcessPercent }
 
 // findMedianStealPercent returns the upper median of the reachable peers, so that fewer than half of the nodes become starved.
 func (m *Monitor) findMedianStealPercent() (percent int, ok bool) {

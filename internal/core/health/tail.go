@@ -91,13 +91,13 @@ type tailState struct {
 func (m *Monitor) judgeOwnTail() {
 	previous := m.self.tailFault
 	histories := [tailSourceCount]lateHistory{sourceStalls: m.loop.history, sourceFlushes: m.disk.lateness.history, sourceFrames: m.mergeLinkHistories()}
-	// Where pauses of every level are ordinary, the late nodes change as the hosts' load does. Without their
-	// leaders and last in every ranking they delay no request, so moving their votes there and back gains nothing.
-	maySustain := m.pauses.ordinary < firstLevelLateness<<(levelCount-1)
+	// In a noisy cell, the late nodes change as the hosts' load does. Without their leaders and last
+	// in every ranking they delay no request, so moving their votes there and back gains nothing.
+	maySustain := m.evaluatedAt >= m.pauses.noisyUntil
 	var next tailFault
 	for source := tailSourceCount - 1; source > noTailSource; source-- {
 		m.self.lateShares[source] = m.tail.noise[source].updateShares(&histories[source])
-		if late := m.findExcessLateness(source, &histories[source], previous.source == source); late != 0 {
+		if late := m.findExcessLateness(source, &histories[source], previous.source == source); late != 0 && !m.isLateByHost() {
 			next.source = source
 			next.isSustained = next.isSustained || previous.isSustained || late&1 != 0 && m.tail.faultIntervals >= sustainedIntervals && maySustain
 		}
