@@ -32,3 +32,4 @@ The consumers of `test/feed_test.go`, `resends/feed_test.go` and `examples/pytho
 | A node's answer had to use its margin of 400 ms before the caller's deadline | A starved machine uses that up | The test waits for one timely answer, and `TestDeadlineLeavesMarginForResponse` has the exact margins |
 | A slow save had to advance every 2 s, and a backup to end within 8 s | The same | A test that has measured a stall repeats its set-up with a longer timeout |
 | 2 of 16 seeds found the mutant `split_loses_the_tail`, so about one new schedule in eight would let it survive | | Its test has 96 seeds. Each other mutant that was measured failed in 5 or more seeds |
+| `TestFilesWithoutCopy` failed in every run after [K422](k422-resent-hold-gets-second-timeout.md) | Its client captured undated holds without `expires_at` after the restore of a salvaged backup, which the manual now refuses | It passes the field there, and still omits it after the other restores |

@@ -72,8 +72,12 @@ func buildWrite(r record.Request) client.Write {
 		return client.TransferRequest{From: r.Key, To: r.To, Amount: r.Amount,
 			HoldTimeout: r.HoldTimeout, RequestID: id, IdempotencyKey: r.IdempotencyKey, FirstSentAt: firstSentAt}
 	case record.Capture:
-		return client.CaptureRequest{From: r.Key, Amount: getOptional(r.Amount), CaptureAll: r.Amount == 0,
+		capture := client.CaptureRequest{From: r.Key, Amount: getOptional(r.Amount), CaptureAll: r.Amount == 0,
 			RequestID: id, IdempotencyKey: r.IdempotencyKey, FirstSentAt: firstSentAt}
+		if r.HoldExpiresUnixMs != 0 {
+			capture.ExpiresAt = time.UnixMilli(r.HoldExpiresUnixMs)
+		}
+		return capture
 	case record.Void:
 		return client.VoidRequest{From: r.Key, RequestID: id, IdempotencyKey: r.IdempotencyKey, FirstSentAt: firstSentAt}
 	}

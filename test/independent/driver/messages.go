@@ -52,6 +52,9 @@ func buildMessages(r record.Request) (request, response proto.Message) {
 		if r.Amount == 0 {
 			capture.CaptureAll = new(true)
 		}
+		if r.HoldExpiresUnixMs != 0 {
+			capture.ExpiresAt = timestamppb.New(time.UnixMilli(r.HoldExpiresUnixMs))
+		}
 		return capture, &api.CaptureResponse{}
 	case record.Void:
 		return &api.VoidRequest{From: r.Key,

@@ -54,6 +54,8 @@ type Request struct {
 	RequestID       string `json:",omitzero"`
 	IdempotencyKey  string `json:",omitzero"`
 	FirstSentUnixMs int64  `json:",omitzero"` // 0: none.
+	// HoldExpiresUnixMs is the expires_at of a Capture. 0: none.
+	HoldExpiresUnixMs int64 `json:",omitzero"`
 }
 
 // BuildResolve returns the Resolve of the write r, or r if it is one already.

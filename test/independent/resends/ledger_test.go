@@ -45,6 +45,8 @@ type ledger struct {
 	clockLead time.Duration
 	// isLimitedToFirstRelease omits what that release lacks: idempotency keys, payments, and the field balance.
 	isLimitedToFirstRelease bool
+	// passesExpiresAt adds the hold's expires_at to each Capture. The restore of a backup that is no snapshot requires it.
+	passesExpiresAt bool
 	// allowsForgetting accepts the refusal of a resend in place of its first outcome. forgottenCount counts those.
 	allowsForgetting bool
 	forgottenCount   atomic.Int64
@@ -83,7 +85,7 @@ func (l *ledger) buildCreation(key string, balance int64) record.Request {
 func (l *ledger) copyTo(restored *testCluster) *ledger {
 	return &ledger{
 		cluster: restored, prefix: l.prefix, isAlwaysDated: l.isAlwaysDated, allowsForgetting: l.allowsForgetting, clockLead: l.clockLead,
-		writes: slices.Clone(l.writes), openHolds: slices.Clone(l.openHolds), balances: maps.Clone(l.balances),
+		passesExpiresAt: l.passesExpiresAt, writes: slices.Clone(l.writes), openHolds: slices.Clone(l.openHolds), balances: maps.Clone(l.balances),
 	}
 }
 
@@ -189,7 +191,18 @@ func (l *ledger) closeHold(hold record.Request) error {
 	}
 	closing.Method = record.Capture
 	closing.Amount = hold.Amount - rand.Int64N(2)
+	if l.passesExpiresAt {
+		closing.HoldExpiresUnixMs = l.findExpiresUnixMs(hold)
+	}
 	return l.execute(closing, "", map[string]int64{hold.Key: hold.Amount - closing.Amount, hold.To: closing.Amount})
+}
+
+// findExpiresUnixMs returns the expires_at in the first outcome of hold.
+func (l *ledger) findExpiresUnixMs(hold record.Request) int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	index := slices.IndexFunc(l.writes, func(write settledWrite) bool { return write.request.IdempotencyKey == hold.IdempotencyKey })
+	return l.writes[index].outcome.ExpiresUnixMs
 }
 
 func isFirstOutcome(write settledWrite, response record.Response) bool {

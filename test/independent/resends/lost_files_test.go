@@ -29,6 +29,7 @@ func TestFilesWithoutCopy(t *testing.T) {
 		l.requireUnavailableOutcomes()
 
 		c.requireCommandError("has a good copy of archive file", "backup", c.getPath("incomplete"))
+		l.passesExpiresAt = true
 		c.runCommand("backup", "--salvage", c.getPath("repaired"), "--base", c.getPath("base"))
 		l.verifyRestore(c.getPath("repaired"), 2)
 		c.runCommand("backup", "--salvage", c.getPath("salvaged"))
