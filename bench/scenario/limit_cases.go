@@ -79,7 +79,7 @@ func (r *run) buildLimitConfig(rate float64, seconds int) loadgen.Config {
 	config := r.buildHeavyConfig(r.selected.pattern, rate, seconds)
 	// Update takes no idempotency key.
 	config.UsesIdempotencyKeys = config.HotOperation != loadgen.HotUpdate
-	config.DefersResends = true
+	config.DefersResends, config.HasClosingTimeout = true, true
 	if config.Workload == loadgen.Payments {
 		config.KeyCount = min(config.KeyCount, maxPaymentKeyCount)
 	}

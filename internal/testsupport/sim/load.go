@@ -205,9 +205,9 @@ func (g *loadGroup) startCall(onEnd func()) {
 	g.continueCall(g.drawOperation(), g.cluster.now, onEnd)
 }
 
-// continueCall gives a hold and its capture one timeout.
+// continueCall records a hold and its capture as one call. Each has its own timeout.
 func (g *loadGroup) continueCall(sent *loadOperation, startedAt time.Duration, onEnd func()) {
-	g.submit(sent, max(startedAt+g.timeout-g.cluster.now, 1), func(result *command.Result) {
+	g.submit(sent, g.timeout, func(result *command.Result) {
 		if result.Status == command.StatusOK && sent.isHold() {
 			capture := *sent
 			capture.Kind = command.Capture

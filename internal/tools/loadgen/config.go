@@ -103,6 +103,8 @@ type Config struct {
 	// DefersResends resolves the writes that are unknown at their Timeout only after the load.
 	// Their resends would otherwise be a load that is neither in the rate nor in the goodput.
 	DefersResends bool
+	// HasClosingTimeout gives the Capture or Void of a hold a Timeout of its own. It requires OnOutcome, whose Outcome spans both calls.
+	HasClosingTimeout bool
 	// SkipLoad reads the initial balances but creates no key.
 	SkipLoad bool
 	// Overwrite permits replacing values that no run created.

@@ -98,6 +98,12 @@ func (o *operation) closeHold() {
 	ledger := o.generator.ledger
 	o.call, o.isUnknown, o.request.Capture.Amount = ledger.beginInvocation(o.call.index, ledger.getTime()), false, 0
 	o.request.Value = nil
+	if o.generator.config.HasClosingTimeout && !o.isRecorded {
+		if o.call.time > o.getDeadline() {
+			o.record(o.call.time, failureTimeout)
+		}
+		o.intended = o.call.time
+	}
 	amounts := o.payment.creditedAmounts
 	switch o.random.IntN(5) {
 	case 0:
