@@ -37,7 +37,17 @@ type limitRun struct {
 	clientCPUPercent float64
 }
 
-func (l *limitRun) generateLoad(config loadgen.Config, inject injector) {
+// generateLoad offers otherMultiple of the capacity before baseSeconds and after endSecond.
+func (l *limitRun) generateLoad(otherMultiple float64, inject injector) {
+	// Clients that connect and learn the leaders at the full rate would leave a backlog in the base load.
+	const warmUpMultiple = 0.1
+	config := l.buildLimitConfig(warmUpMultiple*l.saturation.rate, l.lastSecond)
+	onset, end := baseSeconds*time.Second, time.Duration(l.endSecond)*time.Second
+	config.Surges = []loadgen.Surge{
+		{From: -config.WarmUp / 2, To: onset, Factor: otherMultiple / warmUpMultiple},
+		{From: onset, To: end, Factor: l.multiple / warmUpMultiple},
+		{From: end, To: config.Duration, Factor: otherMultiple / warmUpMultiple},
+	}
 	processIDs := []int{os.Getpid()}
 	if l.proxy != nil {
 		processIDs = append(processIDs, l.proxy.Process.Pid)
@@ -58,9 +68,7 @@ func (l *limitRun) generateLoad(config loadgen.Config, inject injector) {
 func measureOverloadLimit(r *run) error {
 	endSecond := baseSeconds + cmp.Or(r.seconds, 6)
 	l := &limitRun{run: r, endSecond: endSecond, lastSecond: endSecond + afterSeconds}
-	config := r.buildLimitConfig(normalMultiple*r.saturation.rate, l.lastSecond)
-	config.Surges = []loadgen.Surge{{From: baseSeconds * time.Second, To: time.Duration(endSecond) * time.Second, Factor: r.multiple / normalMultiple}}
-	l.generateLoad(config, func(*run, float64) error { return nil })
+	l.generateLoad(normalMultiple, func(*run, float64) error { return nil })
 	return l.printVerdict(l.findNormalSeconds(endSecond, l.lastSecond), min(minGoodputPercent, 95*r.multiple))
 }
 
@@ -69,7 +77,7 @@ func measureFaultLimit(inject injector, faultSeconds int) func(*run) error {
 	return func(r *run) error {
 		lastSecond := baseSeconds + max(cmp.Or(r.seconds, 7), faultSeconds+afterSeconds)
 		l := &limitRun{run: r, endSecond: lastSecond, lastSecond: lastSecond}
-		l.generateLoad(r.buildLimitConfig(r.multiple*r.saturation.rate, lastSecond), inject)
+		l.generateLoad(r.multiple, inject)
 		changeSecond := baseSeconds + faultSeconds
 		return l.printVerdict(max(l.findNormalSeconds(baseSeconds, changeSecond), l.findNormalSeconds(changeSecond, lastSecond)), 0)
 	}
@@ -84,7 +92,7 @@ func (l *limitRun) findNormalSeconds(fromSecond, toSecond int) (seconds float64)
 	maxMs := 1.5 * getPercentileMs(l.sumBaseOutcomes().successMicros, 99)
 	for second := float64(fromSecond); second < float64(toSecond); second += 0.5 {
 		counts := sumOutcomes(l.heavy.logs, second, second+0.5)
-		if counts.countOffered() == 0 || counts.countFailures() > 0 || getPercentileMs(counts.successMicros, 90) > maxMs {
+		if counts.countOffered() == 0 || counts.countUncontendedFailures() > 0 || getPercentileMs(counts.successMicros, 90) > maxMs {
 			seconds = second + 0.5 - float64(fromSecond)
 		}
 	}
@@ -108,15 +116,13 @@ func (l *limitRun) printVerdict(normalSeconds, minPercent float64) error {
 		worstPercent = min(worstPercent, 100*float64(l.heavy.sumOutcomes(second, second+1).completedCount)/capacity.rate)
 	}
 	refusalCount := all.refusalMicros.TotalCount() - all.lateRefusalCount
-	// A compare-and-set that was answered promptly and lost every race is a property of the workload.
-	conflictCount := all.otherFailures[loadgen.FailureConflictTimeout]
-	errorCount := all.countFailures() - refusalCount - all.timeoutCount - conflictCount
+	errorCount := all.countUncontendedFailures() - refusalCount - all.timeoutCount
 	electionCount := l.countChanges(0, float64(l.lastSecond)).elections
 
 	var misses []string
 	for name, isMissed := range map[string]bool{
 		"capacity":   capacity.ownRate < minCapacityShare*capacity.twoClientRate,
-		"base":       base.countFailures() > 0,
+		"base":       base.countUncontendedFailures() > 0,
 		"goodput":    worstPercent < minPercent,
 		"timeouts":   all.timeoutCount > 0,
 		"errors":     errorCount > 0,

@@ -20,8 +20,9 @@ type outcomeCounts struct {
 	successMicros, refusalMicros    *hdrhistogram.Histogram
 	otherFailures                   map[string]int64
 	completedCount, completedWrites int64
-	// timeoutCount of the failures used up their timeout, and lateRefusalCount of those have the status of a refusal.
-	timeoutCount, lateRefusalCount int64
+	// contendedCount of the failures used up their timeout with the workload's conflicts, and timeoutCount otherwise.
+	// lateRefusalCount of both have the status of a refusal.
+	timeoutCount, lateRefusalCount, contendedCount int64
 }
 
 func newOutcomeCounts() *outcomeCounts {
@@ -39,6 +40,8 @@ func (c *outcomeCounts) countOtherFailures() (count int64) {
 func (c *outcomeCounts) countFailures() int64 {
 	return c.refusalMicros.TotalCount() + c.countOtherFailures()
 }
+
+func (c *outcomeCounts) countUncontendedFailures() int64 { return c.countFailures() - c.contendedCount }
 
 func (c *outcomeCounts) countOffered() int64 { return c.successMicros.TotalCount() + c.countFailures() }
 
@@ -73,7 +76,9 @@ func (l *outcomeLog) recordOutcome(outcome loadgen.Outcome) {
 		return
 	}
 	bucket, micros := l.findBucket(outcome.Started), min(outcome.Completed-outcome.Started, time.Minute).Microseconds()
-	if outcome.IsTimedOut && outcome.Failure != loadgen.FailureConflictTimeout {
+	if outcome.IsContended {
+		bucket.contendedCount++
+	} else if outcome.IsTimedOut {
 		bucket.timeoutCount++
 	}
 	if outcome.IsTimedOut && outcome.Failure == refusalName {
@@ -100,6 +105,7 @@ func sumOutcomes(logs []*outcomeLog, fromSecond, toSecond float64) *outcomeCount
 			for cause, count := range bucket.otherFailures {
 				sum.otherFailures[cause] += count
 			}
+			sum.contendedCount += bucket.contendedCount
 			sum.timeoutCount += bucket.timeoutCount
 			sum.lateRefusalCount += bucket.lateRefusalCount
 			sum.completedCount += bucket.completedCount

@@ -152,8 +152,10 @@ type Outcome struct {
 	// Failure is a Failure constant or the name of an error status; empty for a success.
 	Failure string
 	// IsTimedOut marks a failure, whatever its status, that came in the last tenth of Config.Timeout or later.
-	IsTimedOut bool
-	IsWrite    bool
+	// IsContended marks a compare-and-set that had by then lost several races for its key.
+	IsContended bool
+	IsTimedOut  bool
+	IsWrite     bool
 	// HotClientIndex is the index in HotStores, or -1 for an operation on the accounts.
 	HotClientIndex int
 }

@@ -14,6 +14,9 @@ const (
 	failureUpdate      = "update_error"
 )
 
+// minContendedRetryCount is reached only by conflicts, since a write is seldom unknown before its timeout.
+const minContendedRetryCount = 3
+
 // isStarvedByConflicts reports that the timeout was used up by requests of at most a tenth of it each,
 // which only conflicts can cause. The deadline cuts the last one short, with a status that depends on the store.
 func (o *operation) isStarvedByConflicts(now time.Duration) bool {
@@ -43,7 +46,8 @@ func (o *operation) record(now time.Duration, failure string) {
 		}
 	}
 	if g.config.OnOutcome != nil {
-		outcome := Outcome{o.started - g.recorder.start, now - g.recorder.start, failure, isTimedOut, o.class != classRead, -1}
+		isContended := failure == FailureConflictTimeout || isTimedOut && o.payment.amount == 0 && !o.isHot && o.retryCount >= minContendedRetryCount
+		outcome := Outcome{o.started - g.recorder.start, now - g.recorder.start, failure, isContended, isTimedOut, o.class != classRead, -1}
 		if o.isHot {
 			outcome.HotClientIndex = o.sequence % len(g.config.HotStores)
 		}
