@@ -22,6 +22,8 @@ import (
 const (
 	// A queue takes minQueuedIterations unless it is overloaded, which covers the largest BatchGet at a node that has been idle.
 	minQueuedIterations = 10
+	// An overloaded one takes minOverloadIterations. On a starved node a shorter queue would leave the iterations partly empty.
+	minOverloadIterations = 2
 	// maxQueueWeight bounds its memory.
 	maxQueueWeight = 64 << 10
 	// A client's request waits for at most maxQueueDelay, and for 1/queueTimeoutDivisor of its timeout.
@@ -148,7 +150,7 @@ func (e *Engine) getQueueLimit(class requestClass) int {
 	case class == classBegun: // a refusal saves nothing, since its sender must repeat it
 		delay = admission.BurstDelay
 	case e.now.Monotonic < queue.overloadedUntil:
-		minWeight = 0
+		minWeight = minOverloadIterations * e.queue.limit.weight
 	}
 	return min(max(queue.throughput.GetWeight(delay), minWeight), maxQueueWeight)
 }
