@@ -67,6 +67,9 @@ Real processes on seven CPUs, one run each and before the last two rules, at `ad
 | 9 nodes paused by signals as in the model, 30 s | 95, now 0 | 50, now 0 | 48, now 0 | 41, now 51 |
 | 27 nodes and 1,000 shards into an overload, 27 s | 91, now 0 | 30, now 0 | 0 | 1,463, now 1,936 in the overload |
 
+The final build repeated the first row. 63 nodes with 2,400 shards and their clients on seven CPUs had no election in 22 s at 4,000 transfers/s.
+In 15 s at twice their capacity they had 42 elections and 20 vote changes.
+
 ## Cost
 
 **A pause and the onset of a silent fault cannot be told apart before the pause ends.** So on such hosts one node that hangs, loses power or turns 800 ms slow delays its shards' writes for 500 ms instead of about 150,
@@ -83,8 +86,10 @@ Quiet cells are unchanged. The simulator's four onsets of nine nodes repeat to t
 ## What remains
 
 - Leaders still leave a machine that becomes starved, and return later. Those handovers and all returns are 2.4 of the model's 3.1 elections per second. [It is worth that](starved-nodes.md).
+- With nine nodes per CPU, an overload still caused 94 pauses above 500 ms, and queues that passed for a slow network. Those caused the 42 elections and 20 vote changes.
 - A cell needs 2 to 4 s to learn of new noise. A pause in that time still causes takeovers.
 
 ## Tests
 
 `noisy_hosts_test.go` has the scripted schedules, `pauses_test.go` the rules, and `pause_mutants_test.go` six mutants.
+The independent check needs a takeover among its short pauses, which a noisy cell waits out. It now adds pauses of 1 s if it has counted none.
