@@ -198,6 +198,9 @@ func (s *operationStream) receiveOperations(ctx context.Context, call *bidiStrea
 		if s.setMessageBytes(0); message.sizeBytes > permitBytes {
 			s.receiver.permit.Release()
 		}
+		if timing.timeout > 0 {
+			h2server.YieldIfBehind(receivedAt, timing.arrivedAt)
+		}
 		if err := s.waitForCapacity(timing.timeout); err != nil {
 			return err
 		}

@@ -14,6 +14,9 @@ const (
 	minReadAheadBytes = 8 << 10
 	// readAheadChunkBytes is the size of one read from the socket.
 	readAheadChunkBytes = 64 << 10
+	// After a small read, the next waits for 1/readPauseDivisor of the backlog's age. Dating each packet of many connections would cost more than refusing it.
+	readPauseDivisor = 8
+	maxReadPause     = 40 * time.Millisecond
 )
 
 var readAheadChunks = sync.Pool{New: func() any { return new([readAheadChunkBytes]byte) }}
@@ -44,6 +47,9 @@ type inputReader struct {
 }
 
 func (r *inputReader) Read(buffer []byte) (count int, err error) {
+	if r.latest.sizeBytes > 0 {
+		YieldIfBehind(r.latest.arrivedAt, time.Now())
+	}
 	r.permit.Release()
 	count, isDirect, err := r.takeUnread(buffer)
 	if isDirect {
@@ -107,9 +113,10 @@ func (r *inputReader) readAhead() {
 	defer readAheadChunks.Put(chunk)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for r.isReadingAhead {
+	for pause := time.Duration(0); r.isReadingAhead; {
 		r.updateCharge()
 		r.mutex.Unlock()
+		time.Sleep(pause)
 		count, err := r.source.Read(chunk[:])
 		now := time.Now()
 		r.mutex.Lock()
@@ -117,6 +124,10 @@ func (r *inputReader) readAhead() {
 		r.unread.Write(chunk[:count])
 		if count > 0 {
 			r.arrivals.addBytes(count, now)
+		}
+		pause = 0
+		if count > 0 && count < minReadAheadBytes {
+			pause = min(now.Sub(r.arrivals.unread[0].arrivedAt)/readPauseDivisor, maxReadPause)
 		}
 		r.updateCharge()
 		r.changed.Broadcast()
