@@ -10,6 +10,12 @@ func init() {
 		original:    "maxWait = min(maxWait, admission.OverloadDelay)",
 		testPackage: "frontend/h2server", testName: "TestOverloadIsRefusedInTimeAndKeepsItsGoodput",
 	}, mutant{
+		name: "stream_refuses_without_catching_up", file: "frontend/h2server/catch_up.go", original: "retryAt: now.Add(catchUpBackoff)",
+		testPackage: "frontend/h2server", testName: "TestStreamThatRefillsItsBacklogIsServedAgain",
+	}, mutant{
+		name: "yield_waits_for_no_poll", file: "frontend/h2server/yield.go", original: "return err != nil", replacement: "return err == nil",
+		testPackage: "frontend/h2server", testName: "TestYieldRunsTheGoroutinesThatWaitForInput",
+	}, mutant{
 		name: "input_is_dated_when_it_is_taken", file: "frontend/h2server/read_ahead.go",
 		original: "arrivedAt: r.arrivals.lastReadArrivedAt", replacement: "arrivedAt: time.Now()",
 		testPackage: "frontend/h2server", testName: "TestReadAheadIsBoundedAndDatesTheInput",

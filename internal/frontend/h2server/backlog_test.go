@@ -89,3 +89,26 @@ func TestOverloadEndsWithItsBacklog(t *testing.T) {
 		}
 	}
 }
+
+func TestStreamThatRefillsItsBacklogIsServedAgain(t *testing.T) {
+	var attempt catchUpAttempt
+	now := time.Unix(1, 0)
+	for index, step := range []struct {
+		elapsed            time.Duration
+		sizeBytes          int
+		lateness, expected Lateness
+	}{
+		// An overload that refusals hold below the limit.
+		{0, maxReadAheadBytes, Late, Late}, {time.Second, maxReadAheadBytes / 2, Late, Late}, {time.Minute, maxReadAheadBytes / 2, Late, Late},
+		// A sender that refills the backlog.
+		{0, maxReadAheadBytes, Late, Late}, {catchUpTimeout, maxReadAheadBytes, Late, Timely}, {time.Second, maxReadAheadBytes, Expired, Expired},
+		{time.Second, maxReadAheadBytes, Late, Timely}, {catchUpBackoff, maxReadAheadBytes, Late, Late}, {catchUpTimeout, maxReadAheadBytes, Late, Timely},
+		// An overload after its end.
+		{time.Second, 0, Timely, Timely}, {time.Second, maxReadAheadBytes, Late, Late},
+	} {
+		now = now.Add(step.elapsed)
+		if lateness := attempt.reviseLateness(step.lateness, unreadInput{sizeBytes: step.sizeBytes}, now); lateness != step.expected {
+			t.Errorf("step %d, %+v: the lateness is %d", index, step, lateness)
+		}
+	}
+}

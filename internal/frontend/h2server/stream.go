@@ -48,9 +48,10 @@ type stream struct {
 
 	body     bytes.Buffer
 	arrivals bodyArrivals
-	// readsAhead lets body exceed streamWindowBytes. backlog belongs to the goroutine that reads the body.
+	// readsAhead lets body exceed streamWindowBytes. backlog and catchUp belong to the goroutine that reads the body.
 	readsAhead        bool
 	backlog           backlogMonitor
+	catchUp           catchUpAttempt
 	receiveWindow     int
 	contentLength     int64 // -1 if not declared
 	receivedBytes     int64
