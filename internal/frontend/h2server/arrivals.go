@@ -54,5 +54,5 @@ func ClassifyMessage(ctx context.Context, timeout time.Duration, now time.Time) 
 	}
 	s.returnWindow()
 	input := unreadInput{arrivedAt: s.arrivals.lastReadArrivedAt, sizeBytes: s.body.Len(), isLimited: s.receiveWindow < streamWindowBytes/2 && !s.isRequestComplete}
-	return input.arrivedAt, s.catchUp.reviseLateness(s.backlog.classifyRequest(input, timeout, now), input, now)
+	return input.arrivedAt, s.catchUp.reviseLateness(s.backlog.classifyRequest(input, timeout, now), input, s.receivedBytes, now)
 }

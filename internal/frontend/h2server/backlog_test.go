@@ -90,6 +90,15 @@ func TestOverloadEndsWithItsBacklog(t *testing.T) {
 	}
 }
 
+func TestStarvedServerKeepsTryingToCatchUp(t *testing.T) {
+	var attempt catchUpAttempt
+	for second := range int64(8) {
+		if attempt.reviseLateness(Late, unreadInput{sizeBytes: maxReadAheadBytes}, second*maxReadAheadBytes, time.Unix(second+1, 0)) != Late {
+			t.Fatalf("the attempt ended after %d s, in which only %d MiB arrived", second, second*maxReadAheadBytes>>20)
+		}
+	}
+}
+
 func TestStreamThatRefillsItsBacklogIsServedAgain(t *testing.T) {
 	var attempt catchUpAttempt
 	now := time.Unix(1, 0)
@@ -107,7 +116,7 @@ func TestStreamThatRefillsItsBacklogIsServedAgain(t *testing.T) {
 		{time.Second, 0, Timely, Timely}, {time.Second, maxReadAheadBytes, Late, Late},
 	} {
 		now = now.Add(step.elapsed)
-		if lateness := attempt.reviseLateness(step.lateness, unreadInput{sizeBytes: step.sizeBytes}, now); lateness != step.expected {
+		if lateness := attempt.reviseLateness(step.lateness, unreadInput{sizeBytes: step.sizeBytes}, int64(index)*maxCatchUpBytes, now); lateness != step.expected {
 			t.Errorf("step %d, %+v: the lateness is %d", index, step, lateness)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// yieldInterval is the work between two yields. A yield costs a few system calls.
+	// yieldInterval is the least work between two yields. A yield costs a few system calls.
 	yieldInterval = 2 * time.Millisecond
 	// minYieldWait keeps the yields away from input that is read promptly.
 	minYieldWait = 5 * time.Millisecond
@@ -22,7 +22,7 @@ const (
 var networkYielder struct {
 	mutex          sync.Mutex
 	reader, writer *os.File
-	yieldedAt      time.Time
+	nextYieldAt    time.Time
 }
 
 // YieldIfBehind lets the goroutines that finish requests run first, if the input that arrived at arrivedAt has waited.
@@ -33,7 +33,8 @@ func YieldIfBehind(arrivedAt, now time.Time) {
 		return
 	}
 	defer y.mutex.Unlock()
-	if time.Since(y.yieldedAt) < yieldInterval {
+	startTime := time.Now()
+	if startTime.Before(y.nextYieldAt) {
 		return
 	}
 	if y.reader == nil {
@@ -42,7 +43,9 @@ func YieldIfBehind(arrivedAt, now time.Time) {
 	if y.reader != nil {
 		waitForPoller(y.reader, y.writer)
 	}
-	y.yieldedAt = time.Now()
+	// On a starved machine a yield is long, and the readers must keep most of the time, or they could never catch up.
+	endTime := time.Now()
+	y.nextYieldAt = endTime.Add(max(yieldInterval, 2*endTime.Sub(startTime)))
 }
 
 // waitForPoller returns after the runtime's next poll of the network. The pipe is empty before and after it.
