@@ -188,6 +188,12 @@ func (s *operationStream) receiveOperations(ctx context.Context, call *bidiStrea
 			deadline = receivedAt.Add(timing.timeout)
 		}
 		timing.deadline = ComputeDeadline(timing.arrivedAt, deadline, s.service.config.Timeout)
+		if timing.timeout > 0 {
+			// A late server is as late with its results, so the wait must not shorten their margin.
+			if earlier := ComputeDeadline(receivedAt, deadline, timing.timeout); earlier.Before(timing.deadline) {
+				timing.deadline = earlier
+			}
+		}
 		// The decoded message replaces the upload, which compression can make a thousand times smaller.
 		if s.releaseUpload(); !s.setMessageBytes(message.sizeBytes) {
 			return connect.NewError(connect.CodeResourceExhausted, port.ErrUploadRefused)
@@ -197,9 +203,6 @@ func (s *operationStream) receiveOperations(ctx context.Context, call *bidiStrea
 		}
 		if s.setMessageBytes(0); message.sizeBytes > permitBytes {
 			s.receiver.permit.Release()
-		}
-		if timing.timeout > 0 {
-			h2server.YieldIfBehind(receivedAt, timing.arrivedAt)
 		}
 		if err := s.waitForCapacity(timing.timeout); err != nil {
 			return err

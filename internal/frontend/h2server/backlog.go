@@ -24,7 +24,7 @@ const (
 	minStandingCount = 2
 	// During an overload, a request waits for 1/overloadedWaitDivisor of its timeout, at most maxOverloadedWait.
 	// A shorter wait would turn a closed loop with many requests in flight into a flood of refusals.
-	overloadedWaitDivisor = 3
+	overloadedWaitDivisor = 6
 	maxOverloadedWait     = 400 * time.Millisecond
 )
 

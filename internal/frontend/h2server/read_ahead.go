@@ -48,7 +48,7 @@ type inputReader struct {
 
 func (r *inputReader) Read(buffer []byte) (count int, err error) {
 	if r.latest.sizeBytes > 0 {
-		YieldIfBehind(r.latest.arrivedAt, time.Now())
+		yieldIfBehind(r.latest.arrivedAt, time.Now())
 	}
 	r.permit.Release()
 	count, isDirect, err := r.takeUnread(buffer)

@@ -25,9 +25,9 @@ var networkYielder struct {
 	nextYieldAt    time.Time
 }
 
-// YieldIfBehind lets the goroutines that finish requests run first, if the input that arrived at arrivedAt has waited.
+// yieldIfBehind lets the goroutines that finish requests run first, if the input that arrived at arrivedAt has waited.
 // A permit that is held stays so, since another reader would otherwise take the processor.
-func YieldIfBehind(arrivedAt, now time.Time) {
+func yieldIfBehind(arrivedAt, now time.Time) {
 	y := &networkYielder
 	if now.Sub(arrivedAt) < minYieldWait || !y.mutex.TryLock() {
 		return

@@ -1,0 +1,59 @@
+# K18 and K19: reading ahead, and cheaper refusals (partly fixed)
+
+This continues [k18-gateway-overload.md](k18-gateway-overload.md), whose independent model-run tests found three open symptoms: an idle proxy refused part of a burst, and both fast streams and fast unary calls ended in timeouts.
+All figures are single runs on a shared host, whose speed varied by a factor of two between runs.
+
+## Causes
+
+- The server did not know a request's age. The PING gave a lower bound that restarted with each probe, so one threshold had to be short for an overload and long for a burst. A stream's window of 128 KiB hid its caller's backlog.
+- A unary refusal cost 4.5 to 7.5 µs, against 11 µs for a served call: 32% decoding headers, 19% decoding the request, 14% encoding the trailers.
+- A reader with a backlog never blocks, so Go polled the network only every 10 ms, for results and writes too.
+
+## Fix
+
+- **Read ahead.** A busy unary connection, and a stream whose messages have a `timeout`, take in up to 4 MiB and date it. Deadlines count from that date. The PING is gone.
+- **One rule for both** (`h2server/backlog.go`). A request is refused after two thirds of its timeout, so a burst is served. A backlog that has not shrunk in two intervals is an overload, and the wait is then a sixth of the timeout, at most 400 ms.
+  No share of refusals is computed: with the wait pinned, the refusals take what they need, and the remaining CPU time serves calls. `Capture`, `Void` and `Resolve` always get the two thirds.
+- **Cheaper refusals**, about 2.5 µs. Short header blocks are decoded into a pooled list, and encoded trailers are cached. The request is not decoded unless a write of its key has ended as unknown in this router.
+- **A late unary reader yields** every 2 ms, by waiting for a pipe that is already readable.
+
+Unary `Add`s, of which the proxy is asked for the given rate. Goodput is per second, in thousands.
+
+| Build, each on top of the last | Proxy and five nodes on one CPU, 250,000/s, 1 s | Proxy on its own CPU, 200,000/s: 8 connections, 150 ms | The same: 64 connections, 10 s |
+|---|---|---|---|
+| Read ahead | 83% timeouts; goodput 0 | Not run | Not run |
+| Cheaper refusals | No timeout; 0.5 to 12 | 50% timeouts; 0 to 27 | No timeout; 0 to 50 |
+| Yields | No timeout; 0.5 to 12 | 8% timeouts; 17 to 80 | No timeout; 0 to 5 after the first second, with 29% of the CPU time in system calls |
+| Fewer small reads, and the routers' new windows | No timeout; 8 to 46 | Up to 0.04% timeouts; 55 to 124 | No timeout; 57 to 167 |
+
+Before, 100,000/s on the shared CPU had 37% timeouts. Bursts of 20,000 with a timeout of twice their duration now had no refusal in four runs of 80,000 calls.
+
+## The rate at which a server can still refuse
+
+| Interface | Per CPU of the server | Measured as |
+|---|---|---|
+| Unary gRPC | About 400,000/s | No timeout at that rate, and almost no goodput. At 300,000/s, 63,000 to 142,000/s were served |
+| Stream, 100 operations per message | About 800,000/s | What a proxy answered to a sender without a limit, with 25,000/s served |
+| JSON | Unchanged, about 35,000/s | [The earlier benchmark](overload-gateways.md#cost-of-a-refusal). HTTP/1.1 has no such backlog |
+
+A node has the same rates for the share of a CPU that its event loop leaves.
+
+## Failed attempts
+
+- **One interval without shrinking** took the start of a burst of 50,000 for an overload, and refused 45,500 in the test's model.
+- **A job that sends as fast as flow control allows** fell from 120,000 to 25,000/s, as with the attempt of a8745e9: it refills the backlog however fast that is refused.
+  A stream that has not caught up after 1.5 s and 32 MiB is now served for 30 s. That job then had 94,000 to 117,000/s, with 150,000 to 330,000 refusals/s, against 60,000 before. Closed loops of 10,000, with a pause of 1.5 s, and of 60,000 kept their goodput.
+- **1.5 s alone, and yields of unbounded length in streams too,** had 130,000 timeouts with the proxy and seven nodes on one CPU. Two runs with the 32 MiB and bounded yields had none; the two were not measured apart. Streams showed no gain from yields, and have none.
+
+## Remains
+
+- **Goodput is below 85% where refusals and service share their CPU time.** A refusal costs a quarter of a served unary call at the proxy, so 2.5 times its capacity leaves about half, and 10 times is beyond the rate above.
+- **Streams to nodes that are starved of CPU time** still have timeouts of 2 s or less. The waits in the unread input, the stream's backlog and the router add up, and the results leave late too.
+  A caller that then abandons its stream, as `wqkv bench` does, loses the other operations on it.
+- A backlog is detected after 0.25 to 0.75 s, and the server then refuses nearly everything until it has caught up. So the worst second is usually the first or second.
+- A burst that keeps arriving for that long, or exceeds 4 MiB, looks like an overload. Calls without a deadline have no such refusal.
+
+**Cost.** Up to 4 MiB per busy connection and stream, while three quarters of the callers' buffers are free. A late request that is invalid gets `resource_exhausted` first. A stream under overload waits up to 400 ms where it waited 90.
+
+**Tests.** `TestBurstIsServedWithinItsDeadlines`, `TestOverloadIsRefusedInTimeAndKeepsItsGoodput`, `TestReadAheadIsBoundedAndDatesTheInput`, `TestOnlyAStreamWithTimeoutsReadsBeyondItsWindow`, `TestStreamThatRefillsItsBacklogIsServedAgain`,
+`TestShortHeadersAreReadAsByTheFramer`, `TestCachedHeaderBlocksFollowTheTable`, `TestResendOfAnUnknownWriteIsNotRefusedEarly` and `TestYieldRunsTheGoroutinesThatWaitForInput`, each with a mutant. The first two replace the tests of the PING.
