@@ -10,7 +10,7 @@
 The set belongs to the node and not to a term, because the starved shards kept changing their leaders. It has at most one element for each step in flight.
 While a node's steps get marks, its leaders inquire every 2 s in place of 0.5 s. Under the overload of [K427](k427-payments-collapse.md), up to 1,100 inquiries per second had concerned payments that were only slow.
 
-With only this change, the seed passes, and logs 336 inquiries in place of 2,809.
+A first version, with that set and the shortcut below, and no other change, made the seed pass with 336 logged inquiries in place of 2,809.
 
 **Not built.** An interval that grows with the measured latency. A node's estimate falls only with new answers, so it would delay the abort of reservations long after an overload or beside one slow node.
 

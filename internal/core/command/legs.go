@@ -81,6 +81,15 @@ func (c *Command) AppendLegs(dst []Leg) []Leg {
 	return dst
 }
 
+// CountLegs returns the number of legs of a validated Transfer.
+func (c *Command) CountLegs() int {
+	count := 1
+	for reader := codec.NewReader(c.Value); count < MaxLegs && reader.Len() > 0; count++ {
+		readLeg(&reader, c.Key)
+	}
+	return count
+}
+
 // DecodeLegs appends first and the further legs that the Value of its Transfer has, up to MaxLegs in all.
 func DecodeLegs(dst []Leg, first Leg, further []byte) ([]Leg, error) {
 	dst = append(dst, first)

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,4 +56,28 @@ func TestSlowStepsWithoutMarksRefuseNothing(t *testing.T) {
 	c.ExpectStatus(c.submitByKey(1, c.buildHold("new", time.Hour)), command.StatusOK)
 	c.submitByKey(1, c.buildPayment(command.Transfer, "other"))
 	c.takeStep(command.Prepare)
+}
+
+func TestPaymentsWeighAsTheWritesThatTheyCause(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		legCount, writeCount int
+		holdTimeoutMs        int64
+	}{{1, 1, 0}, {1, 3, 1000}, {2, 5, 0}} {
+		c := startQueueCluster(t)
+		transfer := c.BuildWrite(command.Transfer)
+		transfer.Transfer.HoldTimeoutMs = test.holdTimeoutMs
+		legs := slices.Repeat([]command.Leg{{From: []byte("from"), To: []byte("to"), Amount: 1}}, test.legCount)
+		if err := transfer.SetLegs(legs); err != nil {
+			t.Fatal(err)
+		}
+		startedCount := -1
+		for ; !c.nodes[1].engine.HasBacklog(); startedCount++ {
+			c.submitFrom(1, 0, transfer)
+		}
+		expected := (writesPerIteration + test.writeCount - 1) / test.writeCount
+		if startedCount != expected {
+			t.Errorf("%+v: one iteration has started %d payments, expected %d", test, startedCount, expected)
+		}
+	}
 }

@@ -112,7 +112,7 @@ func (e *Engine) Submit(request Request) {
 	switch {
 	case q.queuedCount == 0 && q.startedWeight < q.limit.weight:
 		weight := request.getWeight()
-		q.startedWeight += weight
+		q.startedWeight += weight + request.getCausedWeight()
 		queue.throughput.AddCompletion(weight, now)
 		e.routeRequest(&request)
 	case !queue.HasShare(request.Client, e.getQueueLimit(class)):
@@ -214,7 +214,7 @@ func (e *Engine) popRequests(class requestClass, maxWeight int) []Request {
 		if isCongested {
 			queued.Ticket |= congestedBit
 		}
-		q.startedWeight += queued.weight
+		q.startedWeight += queued.weight + queued.getCausedWeight()
 		queue.throughput.AddCompletion(queued.weight, now)
 		e.PrefetchRequest(queued.Shard, command.PeekKind(queued.Body).IsRead())
 		requests = append(requests, queued.Request)

@@ -22,6 +22,24 @@ func (r *Request) getWeight() int {
 	return writeWeight + len(r.Body)>>10
 }
 
+// getCausedWeight returns that of the steps of several legs, and of a hold's Capture and its credit. They start before any mark
+// can report them, so the iteration that admits their payment is charged. Its queue is not, and so takes the same bursts.
+func (r *Request) getCausedWeight() int {
+	if command.PeekKind(r.Body) != command.Transfer {
+		return 0
+	}
+	var transfer command.Command
+	_ = transfer.Decode(r.Body) // it is validated
+	writeCount := 0
+	if transfer.HasSeveralLegs() {
+		writeCount = 2 * transfer.CountLegs()
+	}
+	if transfer.Transfer.HoldTimeoutMs != 0 {
+		writeCount += 2
+	}
+	return writeCount * writeWeight
+}
+
 func getFeedWeight(body []byte) int {
 	var request command.Command
 	if request.Decode(body) == nil && request.GetReadFeed().ScansKeys() {
