@@ -15,9 +15,11 @@ const (
 	// A refusal and a late answer have cost the node work without a result, so they count as several marks.
 	refusalMarkCount = 2
 	lateMarkCount    = 4
-	// refusalPause keeps the permits of refused requests out of use. A refusal is much faster than an
+	// A pause keeps the permits of refused requests out of use. A refusal is much faster than an
 	// answer, so even the smallest window would otherwise send a full node thousands of requests per second.
-	refusalPause = 2 * TargetDelay
+	// Each pause doubles the next, and each answer halves it, so that hundreds of routers are refused about as often as they are served.
+	minRefusalPause   = 2 * TargetDelay
+	maxPauseDoublings = 3
 )
 
 // Signal is what one result says about the load of its node.
@@ -40,9 +42,12 @@ const (
 type NodeWindow struct {
 	// size is zero while the window is open.
 	size, permitCount int
+	// usedSize is the part of the window that was in use at the latest decrease.
+	usedSize int
 	// pausedCount permits are out of use until pausedUntil.
-	pausedCount int
-	pausedUntil time.Duration
+	pausedCount           int
+	pausedAt, pausedUntil time.Duration
+	pauseDoublings        int
 	// A round ends with the first result of a request that was sent in it, or after an Interval.
 	roundStartedAt, decreasedAt time.Duration
 	// markedLatency is a decaying peak of the round trips of marked requests.
@@ -61,7 +66,13 @@ func (w *NodeWindow) IsOpen() bool { return w.size == 0 }
 func (w *NodeWindow) Open() { w.size = 0 }
 
 // Double widens a window whose node has given no recent sign of its load.
-func (w *NodeWindow) Double() { w.size = min(2*w.size, max(w.size, 2*w.permitCount)) }
+// It does so at most once per silence, which is the time without a result.
+func (w *NodeWindow) Double(silence, now time.Duration) {
+	if now-w.roundStartedAt > silence {
+		w.size = min(2*w.size, max(w.size, 2*w.permitCount))
+		w.roundStartedAt = now
+	}
+}
 
 // GetMarkedLatency returns how long a request takes that waits in the node's queue, or about 0 if none does.
 func (w *NodeWindow) GetMarkedLatency() time.Duration { return w.markedLatency }
@@ -91,26 +102,41 @@ func (w *NodeWindow) NoteResult(signal Signal, sentAt, now time.Duration) {
 	w.resultCount++
 	switch signal {
 	case SignalNone:
-		w.Throughput.AddCompletion(1, now)
+		w.noteAnswer(now)
 	case SignalMark:
-		w.Throughput.AddCompletion(1, now)
+		w.noteAnswer(now)
 		w.markCount++
 		w.markedLatency = max(w.markedLatency, now-sentAt)
 	case SignalLate:
 		w.markCount += lateMarkCount
+		w.pausePermit(false, now)
 	case SignalRefusal:
 		w.markCount += refusalMarkCount
-		w.pausePermit(now)
+		w.pausePermit(sentAt >= w.pausedAt, now)
 	}
 	if sentAt >= w.roundStartedAt || now-w.roundStartedAt >= Interval {
 		w.endRound(sentAt, now)
 	}
 }
 
-func (w *NodeWindow) pausePermit(now time.Duration) {
+func (w *NodeWindow) noteAnswer(now time.Duration) {
+	w.Throughput.AddCompletion(1, now)
+	w.pauseDoublings = max(w.pauseDoublings-1, 0)
+}
+
+// IsRefusedRepeatedly reports that the node has refused requests again after a pause, with no answer between.
+func (w *NodeWindow) IsRefusedRepeatedly() bool { return w.pauseDoublings > 1 }
+
+// pausePermit takes isRepeated for a request that was sent since the latest pause began.
+func (w *NodeWindow) pausePermit(isRepeated bool, now time.Duration) {
 	if now >= w.pausedUntil {
 		w.pausedCount = 0
-		w.pausedUntil = now + refusalPause
+		w.pausedAt = now
+		w.pausedUntil = now + minRefusalPause
+		if isRepeated {
+			w.pausedUntil = now + minRefusalPause<<w.pauseDoublings
+			w.pauseDoublings = min(w.pauseDoublings+1, maxPauseDoublings)
+		}
 	}
 	w.pausedCount++
 }
@@ -122,6 +148,9 @@ func (w *NodeWindow) endRound(sentAt, now time.Duration) {
 		// A request from before the last decrease says nothing about the current size.
 		if w.IsOpen() || sentAt >= w.decreasedAt {
 			w.decreaseSize(now)
+		} else {
+			// Refusals end a round before the requests that the node took have shown its throughput.
+			w.size = max(w.size, w.computeDecreasedSize())
 		}
 	case !w.IsOpen() && w.size <= 2*w.permitCount: // an unused window has shown no capacity
 		w.size += 1 + w.size/increaseDivisor
@@ -134,7 +163,12 @@ func (w *NodeWindow) endRound(sentAt, now time.Duration) {
 
 // decreaseSize starts from the requests in flight and the throughput's peak. A pause of the node lowers neither, so it does not pass for a low capacity.
 func (w *NodeWindow) decreaseSize(now time.Duration) {
-	usedSize := min(w.permitCount, cmp.Or(w.size, w.permitCount), w.Throughput.GetMeasuredWeight(maxQueuedDuration))
-	w.size = max(usedSize*(decreaseDivisor-1)/decreaseDivisor, minWindowSize)
+	w.usedSize = min(w.permitCount, cmp.Or(w.size, w.permitCount))
+	w.size = w.computeDecreasedSize()
 	w.decreasedAt = now
+}
+
+func (w *NodeWindow) computeDecreasedSize() int {
+	size := min(w.usedSize, w.Throughput.GetMeasuredWeight(maxQueuedDuration))
+	return max(size*(decreaseDivisor-1)/decreaseDivisor, minWindowSize)
 }

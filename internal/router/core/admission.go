@@ -171,7 +171,7 @@ func (p *partition) refuseQueuedOperation(op *operation, now time.Duration) {
 }
 
 // admit reserves weight for a new operation on shardRoute, or returns the cause of its refusal.
-func (r *Core) admit(shardRoute *route, id laneID, flow admission.FlowID, mayOverfillQueue bool, weight int, timeout, now time.Duration) command.Refusal {
+func (r *Core) admit(shardRoute *route, id laneID, flow admission.FlowID, mayOverfillQueue, isNewWork bool, weight int, timeout, now time.Duration) command.Refusal {
 	ownWeight := shardRoute.weight
 	if shardRoute.mustQueue(id, now) {
 		l := &shardRoute.lanes[id]
@@ -180,6 +180,9 @@ func (r *Core) admit(shardRoute *route, id laneID, flow admission.FlowID, mayOve
 			return command.RefusalQueueFull
 		}
 		ownWeight = l.queue.GetFlowWeight(flow)
+		if isNewWork && !shardRoute.leader.hasLaneQueueShare(ownWeight, timeout, now) {
+			return command.RefusalQueueFull
+		}
 	}
 	if totalWeight := int(r.inFlight.Add(int64(weight))) - weight; !admission.HasShare(ownWeight, totalWeight, r.config.MaxInFlight) {
 		r.inFlight.Add(int64(-weight))
@@ -205,12 +208,13 @@ func (p *partition) acquirePermit(op *operation, now time.Duration) bool {
 	case !shardRoute.mustQueue(op.laneID, now):
 		op.takePermit(now)
 	default:
-		op.queuedUntil = op.computeQueueDeadline(op.isNewWork && isOverloaded(op.getLane().refusedAt, now), now)
+		op.queuedUntil = op.computeQueueDeadline(now)
 		// An uncertain write has cost the shard already, and can no longer be refused.
 		if op.isUncertain && !op.isRead {
 			op.queuedUntil = op.deadline
 		}
 		op.getLane().queue.Push(op.flow, p.buildAttemptID(op, 0), op.weight, now)
+		op.enterLaneQueue()
 		if !shardRoute.isBacklogged {
 			shardRoute.isBacklogged, p.backloggedRoutes = true, append(p.backloggedRoutes, shardRoute)
 		}
@@ -270,6 +274,7 @@ func (p *partition) startQueuedOperations(shardRoute *route, now time.Duration) 
 			id, isCongested := l.queue.Pop(now)
 			if op := p.findOperation(id); op != nil {
 				op.queuedUntil, op.dequeuedAt, op.isCongested = 0, now, isCongested
+				op.leaveLaneQueue()
 				op.takePermit(now)
 				p.advance(op, now)
 			}

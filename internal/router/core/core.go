@@ -67,6 +67,8 @@ type Core struct {
 	sessions                map[quorum.NodeID]*Session
 	unmonitored             []*Connection // opened since the last tick
 	monitor                 connectionMonitor
+	areMostNodesSilent      atomic.Bool
+	starvation              starvationMeter
 	baseline                atomicDuration // read latency of the faster nodes
 	writeMargin, pingMargin silenceMargin
 	nodeReadRate            atomic.Int64 // reads per second and connection
@@ -95,12 +97,12 @@ func New(config Config, host Host) *Core {
 // Tick drives every timeout, and returns the delay until the next call. Calls must not overlap.
 func (r *Core) Tick(now time.Duration) time.Duration {
 	delay := r.runTick(now)
-	r.monitor.nextTickAt = now + delay
+	r.starvation.nextTickAt = now + delay
 	return delay
 }
 
 func (r *Core) runTick(now time.Duration) time.Duration {
-	r.monitor.checkConnections(r, now)
+	isBacklogged := r.monitor.checkConnections(r, now)
 	operationCount := 0
 	for mask := r.activePartitions.Load(); mask != 0; mask &= mask - 1 {
 		submitted := r.partitions[bits.TrailingZeros64(mask)].advanceDue(now)
@@ -114,7 +116,8 @@ func (r *Core) runTick(now time.Duration) time.Duration {
 	// Storing before loading pairs with admit, which adds before it loads.
 	r.areTicksSuspended.Store(true)
 	waiterCount := r.turnWaiterCount.Load()
-	if r.inFlight.Load() > waiterCount {
+	// The entries of ended operations would keep a queue full, and its refusals resume no tick.
+	if r.inFlight.Load() > waiterCount || isBacklogged {
 		r.areTicksSuspended.Store(false)
 		if r.baseline.Load() < fastTickInterval {
 			return fastTickInterval

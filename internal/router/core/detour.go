@@ -37,7 +37,7 @@ func (r *route) isCutOff(now time.Duration) bool {
 
 func (op *operation) needsDetour(now time.Duration) bool {
 	r := op.route
-	return op.canRelay && op.creditSource != 0 && !op.waitsForBusyNode(now) &&
+	return op.canRelay && op.creditSource != 0 && !op.isDelayedByOverload(now) &&
 		(now-max(op.getProgress().waitingSince, r.detour.reachedAt) > relayDelay || now-r.detour.answeredAt < relayDelay || r.leader.unreachableSince.Load() != 0 && r.isCutOff(now))
 }
 

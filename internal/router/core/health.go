@@ -87,12 +87,12 @@ func (h *connectionHealth) getSilence(now time.Duration) time.Duration {
 	return 0
 }
 
-// excuseSilence discounts the time for which this process did not run. A quarter still counts, so that a starved router finds a failed node.
+// excuseSilence discounts the time for which this process did not run. Each tick still counts maxTickLateness, so that a starved router finds a failed node.
 func (h *connectionHealth) excuseSilence(lateness, now time.Duration) {
 	sentAt := h.pingSentAt.Load()
 	if sentAt != 0 {
 		silence := h.getSilence(now)
-		h.pingSentAt.value.CompareAndSwap(int64(sentAt), int64(now-silence+min(lateness, silence)*3/4))
+		h.pingSentAt.value.CompareAndSwap(int64(sentAt), int64(now-silence+min(lateness-maxTickLateness, silence)))
 	}
 }
 

@@ -10,12 +10,12 @@ type connectionMonitor struct {
 	connections    []*Connection
 	latencies      []time.Duration
 	nextBaselineAt time.Duration
-	nextTickAt     time.Duration
 	reads          rateMeter
 	pingIndex      int
 }
 
-func (m *connectionMonitor) checkConnections(r *Core, now time.Duration) {
+// checkConnections reports whether the queue of a node has entries.
+func (m *connectionMonitor) checkConnections(r *Core, now time.Duration) (isBacklogged bool) {
 	r.sessionMutex.Lock()
 	m.connections, r.unmonitored = append(m.connections, r.unmonitored...), nil
 	r.sessionMutex.Unlock()
@@ -28,7 +28,8 @@ func (m *connectionMonitor) checkConnections(r *Core, now time.Duration) {
 		m.nextBaselineAt = now + baselineInterval
 		r.baseline.Store(m.computeBaseline())
 	}
-	lateness := now - m.nextTickAt
+	silentCount := 0
+	lateness := r.starvation.noteTick(now)
 	for _, conn := range m.connections {
 		if lateness > maxTickLateness {
 			conn.excuseSilence(lateness, now)
@@ -43,8 +44,14 @@ func (m *connectionMonitor) checkConnections(r *Core, now time.Duration) {
 			continue
 		}
 		conn.updateHealth(now, silence, r.baseline.Load())
+		if conn.isSilent(now) {
+			silentCount++
+		}
 		conn.session.startQueuedOperations(now)
+		isBacklogged = isBacklogged || conn.session.admission.isBacklogged.Load()
 	}
+	r.areMostNodesSilent.Store(2*silentCount > len(m.connections))
+	return isBacklogged
 }
 
 // computeBaseline returns the read latency at the first tercile, which stays low

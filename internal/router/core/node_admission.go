@@ -6,6 +6,7 @@ package core
 // journal/k330-router-overload.md has the measurements.
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,14 +31,18 @@ type nodeAdmission struct {
 	queue  admission.Queue[attemptID]
 	// isBacklogged mirrors !queue.IsEmpty(), so that an idle queue costs no lock.
 	isBacklogged atomic.Bool
+	// laneQueuedCount is the number of new operations that wait in the lanes of the shards.
+	laneQueuedCount atomic.Int64
 	// congestedAt and markedLatency mirror the window's.
 	congestedAt, markedLatency atomicDuration
-	doubledAt                  time.Duration
+	// acceptsAllUntil follows the return of a burst that the node has refused in part, before its throughput is known.
+	acceptsAllUntil time.Duration
 	// timeoutCount attempts have outlived their callers, the latest at timedOutAt, and are still unanswered.
-	timeoutCount int
-	timedOutAt   time.Duration
+	timeoutCount                    int
+	timedOutAt, answeredLateAt      time.Duration
+	minReadLatency, minWriteLatency time.Duration
 	// refusedAt is when the queue last refused an operation.
-	refusedAt   time.Duration
+	refusedAt   atomicDuration
 	retryTokens int
 }
 
@@ -80,15 +85,14 @@ func (s *Session) hasPermit(now time.Duration) bool {
 		return true
 	}
 	conn := s.conn.Load()
-	isStale := now-max(a.window.GetCongestedAt(), a.doubledAt) > a.getLifetime()
+	isStale := now-a.window.GetCongestedAt() > a.getLifetime()
 	switch {
 	// The operations of a failed leader must look for its successor.
-	case conn == nil, !isOverloaded(a.refusedAt, now) && (isStale || conn.getHealth() == unresponsive):
+	case conn == nil, !a.isOverloaded(now) && (isStale || conn.getHealth() == unresponsive):
 		a.window.Open()
 	// An overloaded node is often silent too, and an open window would let the whole excess through.
 	case isStale:
-		a.window.Double()
-		a.doubledAt = now
+		a.window.Double(a.getLifetime(), now)
 	}
 	return a.window.HasPermit(now)
 }
@@ -96,6 +100,18 @@ func (s *Session) hasPermit(now time.Duration) bool {
 // getLifetime returns a duration that exceeds the wait in the node's queue. It is that of a permit, and of the evidence of a congested round.
 func (a *nodeAdmission) getLifetime() time.Duration {
 	return min(max(permitLifetime, 2*a.markedLatency.Load()), maxPermitLifetime)
+}
+
+// getQueueLimit requires the mutex.
+func (a *nodeAdmission) getQueueLimit(timeout, now time.Duration) int {
+	switch {
+	case a.isOverloaded(now):
+	case now < a.acceptsAllUntil:
+		return maxInFlightLimit
+	case a.window.IsRefusedRepeatedly():
+		return a.window.Throughput.GetMeasuredWeight(admission.BurstDelay)
+	}
+	return computeQueueLimit(&a.window.Throughput, a.isOverloaded(now), timeout)
 }
 
 // hasQueueShare reports whether the node can take new work of flow.
@@ -106,11 +122,42 @@ func (s *Session) hasQueueShare(flow admission.FlowID, timeout, now time.Duratio
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if s.hasPermit(now) && a.window.IsOpen() || a.queue.HasShare(flow, computeQueueLimit(&a.window.Throughput, isOverloaded(a.refusedAt, now), timeout)) {
+	if s.hasPermit(now) && a.window.IsOpen() || a.queue.HasShare(flow, a.getQueueLimit(timeout, now)) {
 		return true
 	}
-	a.refusedAt = now
+	a.refusedAt.Store(now)
 	return false
+}
+
+// hasLaneQueueShare reports whether new work may wait in the queue of a lane, where its flow has flowWeight already.
+// The queues of a congested node's shards share one limit, since each alone would take a burst.
+func (s *Session) hasLaneQueueShare(flowWeight int, timeout, now time.Duration) bool {
+	a := &s.admission
+	if flowWeight == 0 || !a.isCongested(now) {
+		return true
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if admission.HasShare(flowWeight, int(a.laneQueuedCount.Load()), a.getQueueLimit(timeout, now)) {
+		return true
+	}
+	a.refusedAt.Store(now)
+	return false
+}
+
+// enterLaneQueue counts op, which has started to wait for the permit of its lane.
+func (op *operation) enterLaneQueue() {
+	if op.isNewWork {
+		op.laneQueueNode = op.route.leader
+		op.laneQueueNode.admission.laneQueuedCount.Add(1)
+	}
+}
+
+func (op *operation) leaveLaneQueue() {
+	if op.laneQueueNode != nil {
+		op.laneQueueNode.admission.laneQueuedCount.Add(-1)
+		op.laneQueueNode = nil
+	}
 }
 
 // acquireNodePermit reports whether op, which has the permit of its lane, may proceed, and otherwise has queued it.
@@ -131,17 +178,37 @@ func (p *partition) acquireNodePermit(op *operation, now time.Duration) bool {
 	a.isBacklogged.Store(true)
 	op.waitsForNode = true
 	op.permitExpiresAt = op.deadline
-	op.queuedUntil = min(op.computeQueueDeadline(isOverloaded(a.refusedAt, now), now), now+maxNodeQueueDelay)
+	op.queuedUntil = min(op.computeQueueDeadline(now), now+maxNodeQueueDelay)
 	return false
 }
 
-// computeQueueDeadline returns when op is refused if it still waits. One that starts just before its deadline
-// costs the shard as much as one that finishes. Under overload, a later operation will use the permit better.
-func (op *operation) computeQueueDeadline(isOverloaded bool, now time.Duration) time.Duration {
-	if isOverloaded {
-		return now + (op.deadline-now)/overloadedQueueDivisor
+// computeQueueDeadline returns when op is refused if it still waits. One that starts just before its deadline costs
+// the shard as much as one that finishes. Under overload, a later operation will use the permit better.
+func (op *operation) computeQueueDeadline(now time.Duration) time.Duration {
+	isNew := op.isNewWork && op.laneID == laneOrdinary
+	switch {
+	case isNew && (op.route.leader.admission.isOverloaded(now) || isOverloaded(op.getLane().refusedAt, now)):
+		return min(now+(op.deadline-op.startedAt)/overloadedQueueDivisor, op.getLatestStartTime())
+	case isNew && op.sendCount == 0:
+		return op.startedAt + (op.deadline-op.startedAt)/2 // for the queues of its lane and its node together
 	}
 	return now + (op.deadline-now)/2
+}
+
+// getLatestStartTime returns until when new work may wait for an overloaded node, and still be likely to finish there.
+func (op *operation) getLatestStartTime() time.Duration {
+	timeout := op.deadline - op.startedAt
+	return op.startedAt + min(max(timeout/burstQueueDivisor, timeout-maxOverloadedLatency), timeout/2)
+}
+
+// hasWaitedTooLong also ends the burst that a queue took before the overload was known. An uncertain write can no longer be refused.
+func (op *operation) hasWaitedTooLong(now time.Duration) bool {
+	return op.queuedUntil != 0 && (now >= op.queuedUntil || !op.isUncertain && now >= op.computeQueueDeadline(now))
+}
+
+// getQueueCheckTime returns when to call hasWaitedTooLong again.
+func (op *operation) getQueueCheckTime(now time.Duration) time.Duration {
+	return min(op.queuedUntil, now+(op.deadline-op.startedAt)/burstQueueDivisor)
 }
 
 // leaveNodeQueue lets op proceed. Its entry stays in the queue, and is skipped.
@@ -166,17 +233,42 @@ func (a *nodeAdmission) releasePermit() {
 	a.window.ReleasePermit()
 }
 
-func (a *nodeAdmission) noteResult(result *command.Result, sentAt, now time.Duration) {
+// noteResult takes the result of an attempt of op that was sent at sentAt.
+func (s *Session) noteResult(op *operation, result *command.Result, sentAt, now time.Duration) {
 	signal := getSignal(result)
 	if signal == admission.SignalNone && !result.Status.IsDefinite() {
 		return
 	}
+	a := &s.admission
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if signal != admission.SignalRefusal && a.checkLatency(op, now-sentAt, now) {
+		signal = admission.SignalMark
+	}
+	if signal == admission.SignalRefusal && a.window.IsOpen() {
+		a.acceptsAllUntil = now + burstMeasurementDelay
+	}
 	a.noteSignal(signal, sentAt, now)
 	if signal != admission.SignalRefusal {
 		a.retryTokens = min(a.retryTokens+1, maxRetryTokens)
 	}
+}
+
+// checkLatency reports that a node which has lately answered after deadlines took much of the timeout of op, and far longer than
+// it can. A node marks by its own queue, which is too long for short timeouts. It requires the mutex.
+func (a *nodeAdmission) checkLatency(op *operation, latency, now time.Duration) (isTooLong bool) {
+	shortest := &a.minWriteLatency
+	if op.isRead {
+		shortest = &a.minReadLatency
+	}
+	*shortest = min(cmp.Or(*shortest, latency), latency)
+	if now-a.answeredLateAt > maxPermitLifetime {
+		return false
+	}
+	if a.isOverloaded(now) {
+		a.answeredLateAt = now // the answers would be late again as soon as the window had grown
+	}
+	return latency > (op.deadline-op.startedAt)/2 && latency > *shortest*slowLatencyFactor
 }
 
 // noteSignal requires the mutex.
@@ -213,22 +305,28 @@ func (a *nodeAdmission) noteLateResult(result *command.Result, now time.Duration
 	}
 	a.timeoutCount--
 	if result.Status.IsDefinite() || isOverloadRefusal(result) {
+		a.answeredLateAt = now
 		a.noteSignal(admission.SignalLate, now-admission.Interval, now) // the send time is lost
 	}
 }
 
 // noteExpiry records that an operation has waited in the queue until its queuedUntil.
-func (a *nodeAdmission) noteExpiry(now time.Duration) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.refusedAt = now
+func (a *nodeAdmission) noteExpiry(now time.Duration) { a.refusedAt.Store(now) }
+
+func (a *nodeAdmission) isOverloaded(now time.Duration) bool {
+	return isOverloaded(a.refusedAt.Load(), now)
+}
+
+// isCongested reports that most of the node's recent results were marked, or that its queue refuses.
+func (a *nodeAdmission) isCongested(now time.Duration) bool {
+	return now-a.congestedAt.Load() < a.getLifetime() || a.isOverloaded(now)
 }
 
 // takeRetry reports whether new work that the node has refused may be retried. The rest of a burst always may.
 func (a *nodeAdmission) takeRetry(now time.Duration) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if !isOverloaded(a.refusedAt, now) {
+	if !a.isOverloaded(now) {
 		return true
 	}
 	if a.retryTokens < successesPerRetry {
@@ -271,19 +369,6 @@ func (s *Session) startQueuedOperations(now time.Duration) {
 		}
 		p.unlockAndComplete()
 	}
-}
-
-// isBusy reports that the node queues most requests, and still answers. Its delay is then no sign
-// of a fault, and a copy, a hedge or a probe would only add to the load of its cell.
-func (c *Connection) isBusy(now time.Duration) bool {
-	a := &c.session.admission
-	return now-a.congestedAt.Load() < a.getLifetime() && c.getSilence(now) < maxBusySilence &&
-		now-c.lastReceivedAt.Load() < a.markedLatency.Load()+maxBusySilence // a closed window sends nothing that would cause a ping
-}
-
-// getBusyPollTime returns the earliest time at which the silence of a busy node can show a fault.
-func (c *Connection) getBusyPollTime(now time.Duration) time.Duration {
-	return now + maxBusySilence - c.getSilence(now)
 }
 
 func (op *operation) noteTimeout(now time.Duration) {

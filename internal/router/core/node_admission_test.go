@@ -128,8 +128,8 @@ func TestLateAnswersCloseTheWindowOfANodeThatDoesNotMark(t *testing.T) {
 	f.marksResults = false
 	f.maxWait = time.Hour
 	f.offerAdds(4*stepDuration, 3*time.Second, timeout)
-	if totals := f.offerAdds(4*stepDuration, 3*time.Second, timeout); totals.counts[command.StatusOK] < 1500 {
-		t.Errorf("the counts are %v; expected at least half of the capacity of 3000", totals.counts)
+	if totals := f.offerAdds(4*stepDuration, 3*time.Second, timeout); totals.counts[command.StatusOK] < 2700 || totals.counts[command.StatusUnknown] > 100 {
+		t.Errorf("the counts are %v; expected 90%% of the capacity of 3000, and at most 100 timeouts", totals.counts)
 	}
 }
 
@@ -151,6 +151,19 @@ func TestBurstAndPausesBelowTheCapacityRefuseNothing(t *testing.T) {
 	for _, totals := range phases {
 		f.expectOnlySuccesses(totals, 500)
 	}
+}
+
+func TestWorkBehindARefusedBurstIsNotRefused(t *testing.T) {
+	f := newNodeFixture(t)
+	f.extraLatency = 50 * time.Millisecond
+	burst := newLoadTotals()
+	for range 500 {
+		f.submitToNextShard(buildAdd(), Options{Timeout: 5 * time.Second}, burst)
+	}
+	later := f.offerAdds(10*time.Millisecond, time.Second, 5*time.Second)
+	f.runFor(time.Second)
+	f.expectOnlySuccesses(burst, 500)
+	f.expectOnlySuccesses(later, 100)
 }
 
 func TestSlowQuorumAfterMarksRefusesNothing(t *testing.T) {
@@ -203,8 +216,19 @@ func TestFullNodeGetsFewRequests(t *testing.T) {
 	f.offerAdds(stepDuration, 2*time.Second, 5*time.Second)
 	sentCount := f.countSentRequests()
 	totals := f.offerAdds(stepDuration, time.Second, 5*time.Second)
-	if sentCount = f.countSentRequests() - sentCount; sentCount > 50 || totals.counts[command.StatusExhausted] < 9990 {
-		t.Errorf("%d requests were sent, with the counts %v; expected at most 50, and a refusal of nearly all 10000 calls", sentCount, totals.counts)
+	if sentCount = f.countSentRequests() - sentCount; sentCount > 12 || totals.counts[command.StatusExhausted] < 9990 {
+		t.Errorf("%d requests were sent, with the counts %v; expected at most 12, and a refusal of nearly all 10000 calls", sentCount, totals.counts)
+	}
+}
+
+func TestQueueOfEndedOperationsDrains(t *testing.T) {
+	f := newNodeFixture(t)
+	f.maxWait = -1
+	// The first refusals pause the window for 50 ms, in which the rest time out in the queue.
+	f.offerAdds(time.Millisecond, 20*time.Millisecond, 10*time.Millisecond)
+	f.runFor(100 * time.Millisecond)
+	if f.leader.conn.session.admission.isBacklogged.Load() {
+		t.Error("the node's queue has entries after the pause, and would refuse new work")
 	}
 }
 
@@ -264,23 +288,106 @@ func TestCreditOnALeaderThatFollowersConfirmStartsNoProbeOrDetour(t *testing.T) 
 
 func TestBusyNodeCausesNoCopyOrHedgeUntilItIsSilent(t *testing.T) {
 	for _, kind := range []command.Kind{command.Add, command.Get} {
-		f := startNodeOverload(t, 5*time.Second)
-		f.leader.conn.readLatency.Store(time.Millisecond)
-		f.extraLatency = 100 * time.Millisecond
-		copyCount := f.countFollowerRequests()
-		f.submitToNextShard(buildRequest(kind), Options{Caller: 1, Timeout: time.Second}, newLoadTotals())
-		f.offerAdds(stepDuration, 90*time.Millisecond, 5*time.Second)
-		if f.countFollowerRequests() != copyCount {
-			t.Errorf("%s: the followers of a busy leader received %d requests", kind, f.countFollowerRequests()-copyCount)
-		}
-		f.leader.responses = nil
+		f := newNodeFixture(t)
 		f.leader.drawLatency = nil
+		f.leader.answer = answerWith(command.Result{IsCongested: true})
+		f.offerAdds(time.Millisecond, 10*time.Millisecond, 5*time.Second)
+		f.leader.answer = leaveUnanswered
+		f.submitToNextShard(buildRequest(kind), Options{Timeout: time.Second}, newLoadTotals())
+		f.runFor(100 * time.Millisecond)
+		if count := f.countFollowerRequests(); count != 0 {
+			t.Errorf("%s: the followers of a busy leader received %d requests", kind, count)
+		}
 		f.leader.latency = time.Hour
-		f.leader.conn.sendPing(f.now)
-		f.runFor(maxBusySilence + 2*TickInterval)
-		if f.countFollowerRequests() == copyCount {
+		f.runFor(4 * maxBusySilence)
+		if f.countFollowerRequests() == 0 {
 			t.Errorf("%s: the followers of a silent leader received no request", kind)
 		}
+	}
+}
+
+func TestBusyLeaderCausesNoProbe(t *testing.T) {
+	f := newNodeFixture(t)
+	for _, link := range f.links[1:] {
+		link.answer = func(request *command.SessionRequest) *command.Result {
+			if command.PeekKind(request.Body) == command.Scan {
+				t.Fatal("a follower received a probe")
+			}
+			return nil
+		}
+	}
+	f.maxWait = -1
+	f.submitToNextShard(buildTransfer(), Options{Timeout: 10 * time.Second}, newLoadTotals())
+	f.runFor(5 * time.Millisecond)
+	f.shards = f.shards[2:]
+	f.leader.drawLatency = nil
+	f.leader.answer = func(request *command.SessionRequest) *command.Result {
+		if command.PeekKind(request.Body) == command.Transfer {
+			return nil
+		}
+		return &command.Result{IsCongested: true}
+	}
+	f.offerAdds(10*time.Millisecond, 2*refusedSearchDelay, 10*time.Second)
+}
+
+func TestOverloadRefusesTheBurstThatWaitedAtItsOnset(t *testing.T) {
+	f := newNodeFixture(t)
+	totals := f.offerAdds(stepDuration, 2*time.Second, time.Second)
+	f.runFor(time.Second)
+	if totals.slowestCompletion > 450*time.Millisecond || len(totals.counts) != 2 {
+		t.Errorf("the results are %+v; expected only refusals, and successes within 450 ms", totals)
+	}
+}
+
+func TestShardQueuesOfACongestedNodeShareOneLimit(t *testing.T) {
+	f := newNodeFixture(t)
+	f.shards = f.shards[:20]
+	f.leader.drawLatency = nil
+	f.leader.latency = 200 * time.Millisecond
+	f.leader.answer = func(*command.SessionRequest) *command.Result {
+		return &command.Result{IsCongested: true}
+	}
+	f.offerAdds(10*time.Millisecond, 450*time.Millisecond, 10*time.Second)
+	// The marks have closed the shards' windows, and those alone limit the burst.
+	totals := newLoadTotals()
+	a := &f.leader.conn.session.admission
+	a.window.Open()
+	for range 1000 {
+		f.submitToNextShard(buildAdd(), Options{Timeout: 10 * time.Second}, totals)
+	}
+	if count := f.core.CountInFlight(); count > 200 {
+		t.Errorf("%d operations wait for a node that serves 100 per second, expected at most 200", count)
+	}
+	f.runFor(10 * time.Second)
+	if a.laneQueuedCount.Load() != 0 || a.window.CountPermits() != 0 {
+		t.Errorf("%d queued operations and %d permits remain", a.laneQueuedCount.Load(), a.window.CountPermits())
+	}
+}
+
+func TestStarvedRouterSendsNoCopyAndStillFindsAFailedNode(t *testing.T) {
+	f := newNodeFixture(t)
+	runLateTicks := func(count int) {
+		for range count {
+			f.now += 100 * time.Millisecond
+			f.runFor(stepDuration)
+		}
+	}
+	f.leader.drawLatency = nil
+	f.leader.latency = 0
+	f.leader.answer = leaveUnanswered
+	f.core.config.DisableHedging = true
+	f.submitToNextShard(buildGet(), Options{Timeout: time.Minute}, newLoadTotals())
+	runLateTicks(3)
+	f.submitToNextShard(buildAdd(), Options{Timeout: time.Minute}, newLoadTotals())
+	runLateTicks(6)
+	if count := f.countFollowerRequests(); count != 0 {
+		t.Errorf("the followers received %d copies from a router that reads its connections late", count)
+	}
+	f.leader.latency = time.Hour
+	f.leader.conn.sendPing(f.now)
+	runLateTicks(15)
+	if f.countFollowerRequests() == 0 {
+		t.Error("the followers of a silent leader received no request")
 	}
 }
 
@@ -290,6 +397,30 @@ func TestOnsetOfAnOverloadCopiesFewWrites(t *testing.T) {
 	f.offerAdds(stepDuration, 200*time.Millisecond, 5*time.Second)
 	if count := f.countFollowerRequests(); count == 0 || count > 2*maxSpeculativeDiscoveries {
 		t.Errorf("the followers received %d copies of 2000 writes, expected 1 to %d", count, 2*maxSpeculativeDiscoveries)
+	}
+}
+
+func TestNeedlessCopiesStopUntilTheLeaderIsSilent(t *testing.T) {
+	f := newNodeFixture(t)
+	f.leader.answer = answerWith(command.Result{})
+	f.leader.drawLatency = func(request *command.SessionRequest, _ *command.Result) time.Duration {
+		// Most writes are fast, so that the router's estimate of their latency stays low.
+		if request.Flags&command.SessionPing != 0 || f.leader.requestCount%8 != 0 {
+			return f.leader.latency
+		}
+		return max(f.leader.latency, 100*time.Millisecond)
+	}
+	f.offerAdds(5*time.Millisecond, 500*time.Millisecond, 5*time.Second)
+	copyCount := f.countFollowerRequests()
+	f.offerAdds(5*time.Millisecond, time.Second, 5*time.Second)
+	if f.countFollowerRequests() != copyCount {
+		t.Errorf("%d more writes were copied after %d needless copies", f.countFollowerRequests()-copyCount, copyCount)
+	}
+	f.leader.latency = time.Hour
+	f.leader.responses = nil
+	f.offerAdds(5*time.Millisecond, 35*time.Millisecond, 5*time.Second)
+	if f.countFollowerRequests() == copyCount {
+		t.Error("the followers of a silent leader received no request")
 	}
 }
 

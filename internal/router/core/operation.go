@@ -63,8 +63,10 @@ type operationState struct {
 	dequeuedAt time.Duration
 	isNewWork  bool
 	nodePermit
-	isCongested bool
-	laneID      laneID
+	// laneQueueNode has counted the operation in its laneQueuedCount, or is nil.
+	laneQueueNode *Session
+	isCongested   bool
+	laneID        laneID
 	// permitExpiresAt is zero without a permit.
 	permitExpiresAt     time.Duration
 	startedAt, deadline time.Duration
@@ -80,6 +82,7 @@ type operationState struct {
 	mayWaitForFiles      bool           // a read whose duration says nothing about its node's other answers
 	isCostly             bool           // a read that may pass over a file, of which only its replica keeps the rest
 	startsWithRelay      bool           // attempts[0] is a relay that replaces the attempt on the leader
+	hasSpeculativeCopy   bool           // the write was copied while its leader was not silent
 	attemptMask          uint8
 	sendCount            int
 
@@ -205,11 +208,11 @@ func (p *partition) advance(op *operation, now time.Duration) {
 		p.setWakeTime(op, op.deadline)
 		return
 	case op.hasFinalStatus: // an attempt in flight may still succeed
-	case op.queuedUntil != 0 && now >= op.queuedUntil:
+	case op.hasWaitedTooLong(now):
 		p.refuseQueuedOperation(op, now)
 		return
 	case !p.acquirePermit(op, now) || !p.acquireNodePermit(op, now):
-		wakeAt = op.queuedUntil
+		wakeAt = op.getQueueCheckTime(now)
 	case op.isRead:
 		wakeAt = p.addDetour(op, now, p.advanceRead(op, now))
 	default:

@@ -134,6 +134,7 @@ func (p *partition) releaseOperation(op *operation) Callback {
 		op.uncountLateRead()
 	}
 	p.releasePermit(op)
+	op.leaveLaneQueue()
 	op.getProgress().unfinishedCount--
 	op.route.weight -= op.weight
 	p.core.inFlight.Add(int64(-op.weight))

@@ -50,8 +50,9 @@ func (p *partition) advanceRead(op *operation, now time.Duration) time.Duration 
 		}
 		healthyCount := 0
 		for pending := range op.iterateAttempts {
-			if pending.conn.isBusy(now) && now-pending.sentAt < pending.conn.session.admission.getLifetime() {
-				return max(pending.conn.getBusyPollTime(now), op.getPollTime(now))
+			wakeAt := op.waitForBusyNode(pending, now)
+			if wakeAt != 0 {
+				return wakeAt
 			}
 			if pending.conn.getHealth() != healthy {
 				continue
@@ -140,6 +141,10 @@ func (op *operation) takeRedirect(now time.Duration) *Connection {
 // getPollTime returns when to look again at an operation that cannot send now.
 // An overload makes all operations late, so an old one that a congested node may yet answer looks less often.
 func (op *operation) getPollTime(now time.Duration) time.Duration {
+	delay := op.route.leader.core.starvation.getPollDelay()
+	if delay != 0 && op.isAnswerExpected() {
+		return now + delay
+	}
 	if now-op.route.leader.admission.congestedAt.Load() < maxPermitLifetime && now-op.startedAt > minUnresponsiveSilence && op.isAnswerExpected() {
 		return now + min((now-op.startedAt)/8, maxPendingPollInterval)
 	}

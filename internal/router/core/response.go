@@ -79,7 +79,7 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 	// A redirect or a relay says nothing about the leader's queue.
 	node := op.node
 	if answered.role == rolePrimary && op.weight == 1 {
-		cmp.Or(node, conn.session).admission.noteResult(result, answered.sentAt, now)
+		cmp.Or(node, conn.session).noteResult(op, result, answered.sentAt, now)
 	}
 	op.noteSignOfLife(&answered, result, now)
 
@@ -106,6 +106,10 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 			}
 		}
 		switch answered.role {
+		case rolePrimary:
+			if op.hasSpeculativeCopy && conn.session == shardRoute.leader && shardRoute.leaderChangedAt < op.startedAt {
+				conn.session.discoveries.noteNeedlessCopy(now-answered.sentAt, now)
+			}
 		case roleRelay:
 			shardRoute.nextRelayAt = 0
 			shardRoute.leader.relayPath.addSample(conn.session, now-answered.sentAt)
@@ -132,32 +136,6 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 	if callback != nil {
 		callback(result)
 	}
-}
-
-// noteSignOfLife postpones the search and the detour of a shard that is only busy: it refuses for overload, or a follower names the leader that has op.
-func (op *operation) noteSignOfLife(answered *attempt, result *command.Result, now time.Duration) {
-	if result.Status.IsDefinite() || answered.role.isRelayed() {
-		return
-	}
-	shardRoute := op.route
-	leader := shardRoute.leader.conn.Load()
-	isConfirmed := result.Status == command.StatusRedirect && result.Leader == shardRoute.leader.id && leader != nil && op.findAttempt(leader) >= 0
-	if isOverloadRefusal(result) || isConfirmed {
-		shardRoute.search.answeredAt = now
-	}
-	if isOverloadRefusal(result) || isConfirmed && leader.getHealth() != unresponsive {
-		shardRoute.detour.reachedAt = now
-	}
-}
-
-// waitsForBusyNode reports that op has an attempt on a busy node, or waits to retry after its refusal.
-func (op *operation) waitsForBusyNode(now time.Duration) bool {
-	for pending := range op.iterateAttempts {
-		if !pending.role.isRelayed() && pending.conn.isBusy(now) {
-			return true
-		}
-	}
-	return op.isBackingOff && now < op.retryAt
 }
 
 // recordFailure updates the retry state of op from an attempt that gave no answer.
@@ -203,7 +181,7 @@ func (p *partition) recordFailure(op *operation, answered *attempt, result *comm
 		if answered.role != roleDiscovery && op.attemptMask == 0 {
 			p.releasePermit(op)
 			canWait := result.Refusal == command.RefusalQueueFull && now-op.startedAt < op.deadline-now &&
-				(!op.isNewWork || op.route.leader.admission.takeRetry(now))
+				(!op.isNewWork || now < op.computeQueueDeadline(now) && op.route.leader.admission.takeRetry(now))
 			if !canWait && (op.isRead || !op.isUncertain) {
 				op.finalStatus, op.hasFinalStatus = status, true
 			}
@@ -214,7 +192,7 @@ func (p *partition) recordFailure(op *operation, answered *attempt, result *comm
 	if answered.role != roleDiscovery {
 		p.noteRefusal(op, source, now, base, limit)
 	}
-	if answered.role != roleDiscovery && isOverloadRefusal(result) && op.attemptMask == 0 {
+	if answered.role != roleDiscovery && isOverloadRefusal(result) && (op.attemptMask == 0 || !op.isRead && answered.role == rolePrimary) {
 		op.isBackingOff = true
 		op.retryAt = now + drawBackoff(&p.random, min(minOverloadBackoff<<min(op.refusalCount-1, 16), maxUnavailableBackoff, (op.deadline-now)/4+1))
 	}

@@ -37,7 +37,7 @@ func BuildProbeID(shard quorum.ShardID) uint64 { return uint64(shard) + 1 }
 // because they may have been removed without their knowledge. So do redirects beside an attempt in flight, whose node is usually just busy.
 func (op *operation) needsSearch(now time.Duration) bool {
 	startedAt := max(op.startedAt, op.dequeuedAt)
-	if now-startedAt < min(dialGracePeriod, (op.deadline-op.startedAt)/2) || op.queuedUntil != 0 || op.waitsForBusyNode(now) {
+	if now-startedAt < min(dialGracePeriod, (op.deadline-op.startedAt)/2) || op.queuedUntil != 0 || op.isDelayedByOverload(now) {
 		return false
 	}
 	search := &op.route.search

@@ -243,6 +243,12 @@ func TestReadSharesNoRequestThatWasSent(t *testing.T) {
 
 // K227: the marks close the window, and the reads that queued behind it would keep the shared requests waiting.
 func TestSlowQuorumAfterMarksRefusesNoReadOfAPopularKey(t *testing.T) {
+	for _, markDuration := range []time.Duration{300 * time.Millisecond, time.Second} {
+		expectNoRefusalAfterMarks(t, markDuration)
+	}
+}
+
+func expectNoRefusalAfterMarks(t *testing.T, markDuration time.Duration) {
 	f := newSlowReadFixture(t, 0)
 	var reads []*testRead
 	for _, phase := range []struct {
@@ -250,7 +256,7 @@ func TestSlowQuorumAfterMarksRefusesNoReadOfAPopularKey(t *testing.T) {
 		isMarked          bool
 	}{
 		{time.Second, 30 * time.Millisecond, false},
-		{300 * time.Millisecond, 30 * time.Millisecond, true},
+		{markDuration, 30 * time.Millisecond, true},
 		{2500 * time.Millisecond, 1600 * time.Millisecond, false},
 	} {
 		f.readLatency = phase.latency
@@ -268,4 +274,13 @@ func TestSlowQuorumAfterMarksRefusesNoReadOfAPopularKey(t *testing.T) {
 			t.Fatalf("read %d of %d has the result %+v", index, len(reads), read.result)
 		}
 	}
+}
+
+func TestSharedReadDoesNotWaitBehindAClosedWindow(t *testing.T) {
+	f := fillSmallestWindow(t, buildTransfer, 20)
+	for range 2 * minLateReads {
+		f.submitRequest(buildGet(), Options{Timeout: 10 * time.Second})
+	}
+	f.runFor(lateReadAge + TickInterval)
+	f.expectSuccessWithin(buildGet(), maxSharingDelay)
 }

@@ -66,10 +66,15 @@ const (
 	minOverloadBackoff = 20 * time.Millisecond
 	// maxPermitLifetime bounds the extension of permitLifetime on a node whose queue is longer.
 	maxPermitLifetime = 2 * time.Second
+	// burstMeasurementDelay covers a write and one interval of its node's throughput.
+	burstMeasurementDelay = 200 * time.Millisecond
 	// maxNodeQueueDelay ends the burst that a queue took at the onset of an overload.
 	maxNodeQueueDelay = time.Second
-	// While a queue refuses, an operation waits there for at most 1/overloadedQueueDivisor of its remaining time.
+	// While a queue refuses, an operation waits there for at most 1/overloadedQueueDivisor of its timeout.
 	overloadedQueueDivisor = 8
+	// One that it had taken before may wait for 1/burstQueueDivisor, or while it has maxOverloadedLatency left.
+	burstQueueDivisor    = 4
+	maxOverloadedLatency = 2500 * time.Millisecond
 	// backlogCheckInterval bounds the delay with which a queue notices that time has widened its window.
 	backlogCheckInterval = 25 * time.Millisecond
 	// A node is no longer busy once a ping has been unanswered for maxBusySilence.

@@ -42,13 +42,14 @@ func (p *partition) advanceReplicaAttempts(op *operation, now time.Duration) tim
 		if index < 0 && now >= op.retryAt && isWorthSending && p.send(op, conn, rolePrimary, now) {
 			index = op.findAttempt(conn)
 		}
-		if index < 0 && op.isBackingOff && now < op.retryAt && op.refusedBy == leader {
-			return op.retryAt
-		}
-		if index >= 0 && conn.isBusy(now) && now-op.attempts[index].sentAt < leader.admission.getLifetime() {
-			return max(conn.getBusyPollTime(now), op.getPollTime(now))
+		if index < 0 && op.isBackingOff && op.refusedBy == leader {
+			return max(op.retryAt, op.getPollTime(now))
 		}
 		if index >= 0 {
+			wakeAt := op.waitForBusyNode(&op.attempts[index], now)
+			if wakeAt != 0 {
+				return wakeAt
+			}
 			overdueAt := shardRoute.getOverdueTime(conn, op.attempts[index].sentAt)
 			if op.hasTwoCommits && overdueAt > op.attempts[index].sentAt {
 				overdueAt += conn.writeLatency.Load()
@@ -76,8 +77,8 @@ func (p *partition) advanceReplicaAttempts(op *operation, now time.Duration) tim
 	if now < shardRoute.nextDiscoveryAt {
 		return max(op.getPollTime(now), min(shardRoute.nextDiscoveryAt, now+minDiscoveryInterval))
 	}
-	isSpeculative := isReachable && op.findAttempt(conn) >= 0 && conn.getSilence(now) <= conn.getPingDelay()
-	if !p.canDiscover(op, now) || isSpeculative && !leader.discoveries.hasToken(now) {
+	isSpeculative := isReachable && op.isCopySpeculative(conn, now)
+	if !p.canDiscover(op, now) || isSpeculative && !leader.discoveries.allowsCopy(now-op.lastSentAt, now) {
 		return op.getPollTime(now)
 	}
 	target := op.selectSuccessor(now)
@@ -86,6 +87,7 @@ func (p *partition) advanceReplicaAttempts(op *operation, now time.Duration) tim
 	}
 	if target != nil && p.sendCopy(op, target, roleDiscovery, now) {
 		if isSpeculative {
+			op.hasSpeculativeCopy = true
 			leader.discoveries.takeToken(now)
 		}
 		shardRoute.nextDiscoveryAt = now + min(max((now-shardRoute.writeProgress.waitingSince)/8, minDiscoveryInterval), maxUnavailableBackoff)
