@@ -36,7 +36,7 @@ One run each, on a host that others shared, so they only attribute causes. Thous
 | A mark lasts 200 ms, and the bound without marks | | 7 to 19, with 7,000 to 19,000 in transit |
 | With the routers' windows per node | 28 to 45, after 10 in the first second | 14 to 24, after 4 in the first second |
 
-With those routers, 63 nodes completed 38,000 of 50,000 transfers/s, against 400 to 700. The mechanisms of the second row were not measured apart.
+With those routers, 63 nodes completed 38,000 of 50,000 transfers/s, against 400 to 700. The script of the overload completed 34,700 transfers/s, and that of the pause all 12,000/s. The mechanisms of the second row were not measured apart.
 
 ## What failed
 

@@ -36,6 +36,10 @@ In the simulator, with the new routers, goodput per second as a share of the cap
 
 With the old routers and 64 clients, the window alone gave 1,000 to 5,000/s. Probes and 200,000 refusals/s kept the latency above the timeout at any window. The new routers gave 10,000 to 19,000/s.
 
+The script that found the bug requires half of the goodput of clients with the default timeout. It got 44, 55 and 81% in three runs: 22,000 to 28,000/s, against 34,000 to 50,000.
+The longer timeout probably gains from larger batches, which a latency below 150 ms rules out on two shared CPUs. Of the offered transfers, 3 to 5% still timed out.
+A target of 0.65 of the timeout, with answers late from 0.9, gave 23,000 and 25,000/s and more timeouts, also in the simulator.
+
 ## Cost
 
 Two bytes or less in most requests. Where a quarter of a node's writes take over three quarters of a short timeout for another reason than load, such as a slow network, it admits as few as 32 at a time.
