@@ -17,6 +17,7 @@ The figures here are single runs of seven nodes on three CPUs, with the clients 
 | An `Update`'s timeout | The generator extended it by two minutes, to learn the outcome | No `Update` ever had a short deadline, which K332 needs. It now has, and `Resolve` settles it |
 | A hold's timeout | One for the hold and its capture | A hold that waited left its capture no time, which no store can foresee. Each call has its own |
 | 150 ms, or 2,400 shards, on shared CPUs | Two or three CPUs | A transfer took 70 to 140 ms at half the capacity. With 2,400 shards, timers took 31% of a node's time. The suite gives these cases a CPU per node |
+| The proxy and unary gRPC | Four CPUs for the clients and the proxy | Unary clients filled them at 1.4 times the capacity, and a proxy among generators that fill them is starved. These cases get more CPUs, and the proxy its own |
 
 Ten times the capacity is often out of reach: four CPUs offered 6.6 times for transfers from 256 clients, and 3.1 times for `wallet`. The table marks such rows, and their clients are starved too.
 The capacity is measured for 2 s on another cluster, so on a busy host an overload's goodput has been up to 144% of it.

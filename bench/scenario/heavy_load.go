@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"bunting.example/wqkv/bench/internal/affinity"
 	"bunting.example/wqkv/internal/base/timeutil"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/tools/devcluster"
@@ -137,7 +138,7 @@ func (r *run) listHTTPEndpoints() []string {
 	return r.cluster.ListEndpoints()
 }
 
-// startProxy starts a proxy on the clients' CPUs if the interface has one. It ends with the run.
+// startProxy starts a proxy, on proxyCPUs or else the clients' CPUs, if the interface has one. It ends with the run.
 func (r *run) startProxy() error {
 	if !r.selectedInterface.usesProxy {
 		return nil
@@ -157,6 +158,12 @@ func (r *run) startProxy() error {
 		return err
 	}
 	r.proxy = proxy
+	if err := affinity.PinProcess(proxy.Process.Pid, r.proxyCPUs); err != nil {
+		return err
+	}
+	if err := affinity.AvoidProcess(proxy.Process.Pid); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(r.ctx, 10*time.Second)
 	defer cancel()
 	for {

@@ -49,7 +49,7 @@ func (l *limitRun) generateLoad(otherMultiple float64, inject injector) {
 		{From: end, To: config.Duration, Factor: otherMultiple / warmUpMultiple},
 	}
 	processIDs := []int{os.Getpid()}
-	if l.proxy != nil {
+	if l.proxy != nil && l.proxyCPUs == "" {
 		processIDs = append(processIDs, l.proxy.Process.Pid)
 	}
 	l.heavy, l.verifyErr = l.runLimitLoad(config, l.clientCount, func() {

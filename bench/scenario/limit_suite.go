@@ -52,10 +52,15 @@ var limitSuite = []suiteCase{
 	{"wallet-delay", faultMultiple, 256, 128, "2s", "go"},
 }
 
-// needsMoreCPUs selects a CPU for each node. On shared ones, the timers of many shards take a third
+// needsCPUPerNode selects a CPU for each node. On shared ones, the timers of many shards take a third
 // of the time, and a transfer takes most of the shortest timeout at any load.
-func (c suiteCase) needsMoreCPUs() bool {
+func (c suiteCase) needsCPUPerNode() bool {
 	return c.shardCount > manyShardsCount || c.timeout == "150ms"
+}
+
+// needsMoreClientCPUs reports that the clients would fill five CPUs before they overload the nodes or the proxy.
+func (c suiteCase) needsMoreClientCPUs() bool {
+	return c.interfaceName == "grpc" || c.interfaceName == "proxy"
 }
 
 func (c suiteCase) formatLabel() string {
@@ -68,7 +73,7 @@ func runLimitSuite(ctx context.Context, o *options, numbers []string) error {
 	for index, listed := range limitSuite {
 		switch {
 		case len(numbers) > 0 && !slices.Contains(numbers, strconv.Itoa(index+1)):
-		case listed.needsMoreCPUs():
+		case listed.needsCPUPerNode() || listed.needsMoreClientCPUs():
 			large = append(large, index)
 		default:
 			small = append(small, index)
@@ -128,14 +133,15 @@ func runSuiteCase(ctx context.Context, o *options, selected suiteCase, worker in
 		basePort = o.basePort + worker*portsPerCase
 	}
 	// The clients of an overload need more CPUs than the nodes.
-	serverCPUCount := max(len(cpus)*3/7, 1)
-	if selected.needsMoreCPUs() {
+	serverCPUCount := max(min(len(cpus), o.suiteCPUCount)*3/7, 1)
+	if selected.needsCPUPerNode() {
 		serverCPUCount = min((len(cpus)+1)/2, devcluster.DefaultNodeCount)
 	}
 	child := exec.CommandContext(ctx, "taskset", "--cpu-list", strings.Join(cpus, ","), executable, "limit-"+selected.name,
 		fmt.Sprint("--multiples=", selected.multiple), fmt.Sprint("--clients=", selected.clientCount), fmt.Sprint("--shards=", selected.shardCount),
 		"--timeout="+selected.timeout, "--interface="+selected.interfaceName, "--binary="+o.binaryPath, "--data-dir="+o.directory,
 		fmt.Sprint("--server-cpu-count=", cmp.Or(o.serverCPUCount, serverCPUCount)), fmt.Sprint("--base-port=", basePort),
+		fmt.Sprint("--proxy-cpu-count=", cmp.Or(o.proxyCPUCount, len(cpus)/5)),
 		fmt.Sprint("--keys=", o.keyCount), fmt.Sprint("--nodes=", o.nodeCount), fmt.Sprint("--seconds=", o.seconds),
 		fmt.Sprint("--repeat=", o.repeatCount), fmt.Sprint("--timeline=", o.printsTimeline))
 	// The case must end its nodes.

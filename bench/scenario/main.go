@@ -38,6 +38,9 @@ type options struct {
 	flapPeriod                    time.Duration
 	serverCPUs                    string
 	serverCPUCount, suiteCPUCount int
+	// proxyCPUs are the proxyCPUCount after those of the nodes.
+	proxyCPUs     string
+	proxyCPUCount int
 	overloadOptions
 
 	basePort                        int
@@ -74,6 +77,7 @@ func parseOptions() *options {
 	pflag.DurationVar(&o.flapPeriod, "flap-period", 10*time.Second, "length of each slow and each healthy phase of the flapping case")
 	pflag.StringVar(&o.serverCPUs, "server-cpus", "", "CPU `list` for taskset, shared by all nodes; the clients get the other CPUs; empty: no pinning")
 	pflag.IntVar(&o.serverCPUCount, "server-cpu-count", 0, "select this many of the allowed CPUs as --server-cpus")
+	pflag.IntVar(&o.proxyCPUCount, "proxy-cpu-count", 0, "with --server-cpu-count, CPUs for the proxy alone; 0: it shares those of the clients")
 	pflag.IntVar(&o.suiteCPUCount, "cpus-per-case", 8, "limits: CPUs of each of the cases that run side by side")
 	pflag.Uint32Var(&o.settings.ShardCount, "shards", 0, "number of data shards; 0: the default")
 	o.addOverloadFlags()
@@ -144,7 +148,11 @@ func runCommand(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		o.serverCPUs = strings.Join(cpus[:min(o.serverCPUCount, len(cpus))], ",")
+		if o.proxyCPUCount < 0 || o.serverCPUCount+o.proxyCPUCount > len(cpus) {
+			return fmt.Errorf("--server-cpu-count %d and --proxy-cpu-count %d must divide at most the %d allowed CPUs", o.serverCPUCount, o.proxyCPUCount, len(cpus))
+		}
+		o.serverCPUs = strings.Join(cpus[:o.serverCPUCount], ",")
+		o.proxyCPUs = strings.Join(cpus[o.serverCPUCount:][:o.proxyCPUCount], ",")
 	}
 	if o.directory, err = os.MkdirTemp(o.directory, "wqkv-scenario-"); err != nil {
 		return err
