@@ -42,6 +42,8 @@ Transfers/s from 64 clients, in the overload's later seconds:
 
 With four clients and a timeout of 150 ms, late answers alone gave 11,000 to 18,000/s and 6,000 to 11,000 timeouts/s. The mark at half of the timeout gave 41,000 to 52,000/s and 20 to 1,400 timeouts/s, in a run with a quieter machine.
 
+On the final build, the first script gave 34,238 transfers/s during the overload, and 5,029 of 5,000 after it. With 150 ms, 31,014/s of a capacity of 41,629 succeeded, and 708/s timed out.
+
 ## What failed
 
 - **Polling every old operation at an eighth of its age** raised the slowest call of `onset-3-of-9` from 973 to 1,046 ms. It now applies only beside a congested node.
@@ -59,6 +61,6 @@ A failure of a node that is congested is noticed after 25 ms of silence, and whi
 
 ## Left
 
-Every window is open until the first marks return. So the first second of an overload from many clients completes a third to a half of the capacity at ten times the load, and some of its calls time out or are refused late.
+Every window is open until the first marks return. So the first second of an overload from many clients completes a fifth to a half of the capacity, and some of its calls time out or are refused late.
 
 **Tests.** `internal/router/core/node_admission_test.go`, and the mutants of `test/mutation/mutants_router_overload_test.go`.
