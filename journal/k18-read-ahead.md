@@ -26,14 +26,14 @@ Unary `Add`s, of which the proxy is asked for the given rate. Goodput is per sec
 | Yields | No timeout; 0.5 to 12 | 8% timeouts; 17 to 80 | No timeout; 0 to 5 after the first second, with 29% of the CPU time in system calls |
 | Fewer small reads, and the routers' new windows | No timeout; 8 to 46 | Up to 0.04% timeouts; 55 to 124 | No timeout; 57 to 167 |
 
-Before, 100,000/s on the shared CPU had 37% timeouts. Bursts of 20,000 with a timeout of twice their duration now had no refusal in four runs of 80,000 calls.
+Before, 100,000/s on the shared CPU had 37% timeouts. Through seven nodes on two CPUs, streams at 2.5 times saturation with a timeout of 2 s kept 101% in their worst second, against 26% before this and the routers' changes. Bursts of 20,000 with a timeout of twice their duration now had no refusal in four runs of 80,000 calls.
 
 ## The rate at which a server can still refuse
 
 | Interface | Per CPU of the server | Measured as |
 |---|---|---|
 | Unary gRPC | About 400,000/s | No timeout at that rate, and almost no goodput. At 300,000/s, 63,000 to 142,000/s were served |
-| Stream, 100 operations per message | About 800,000/s | What a proxy answered to a sender without a limit, with 25,000/s served |
+| Stream, 100 operations per message | About 800,000/s | What a proxy answered to a sender without a limit, with 25,000/s served. With one or two operations per message it is lower, and was not measured |
 | JSON | Unchanged, about 35,000/s | [The earlier benchmark](overload-gateways.md#cost-of-a-refusal). HTTP/1.1 has no such backlog |
 
 A node has the same rates for the share of a CPU that its event loop leaves.
@@ -43,12 +43,16 @@ A node has the same rates for the share of a CPU that its event loop leaves.
 - **One interval without shrinking** took the start of a burst of 50,000 for an overload, and refused 45,500 in the test's model.
 - **A job that sends as fast as flow control allows** fell from 120,000 to 25,000/s, as with the attempt of a8745e9: it refills the backlog however fast that is refused.
   A stream that has not caught up after 1.5 s and 32 MiB is now served for 30 s. That job then had 94,000 to 117,000/s, with 150,000 to 330,000 refusals/s, against 60,000 before. Closed loops of 10,000, with a pause of 1.5 s, and of 60,000 kept their goodput.
-- **1.5 s alone, and yields of unbounded length in streams too,** had 130,000 timeouts with the proxy and seven nodes on one CPU. Two runs with the 32 MiB and bounded yields had none; the two were not measured apart. Streams showed no gain from yields, and have none.
+- **1.5 s alone, and yields of unbounded length in streams too,** had 130,000 timeouts with the proxy and seven nodes on one CPU. Two runs with the 32 MiB and bounded yields had none; the two were not measured apart.
+- **Yields in streams.** `scenario limit-wallet --interface stream` at 2.5 times, with a timeout of 2 s and the nodes on two CPUs, had 87,000 to 137,000 timeouts and 20 to 28% in the worst second (three runs).
+  Without them it had 1,417 and 4,112 timeouts, and 135 and 109%. So only unary readers yield.
 
 ## Remains
 
 - **Goodput is below 85% where refusals and service share their CPU time.** A refusal costs a quarter of a served unary call at the proxy, so 2.5 times its capacity leaves about half, and 10 times is beyond the rate above.
-- **Streams to nodes that are starved of CPU time** still have timeouts of 2 s or less. The waits in the unread input, the stream's backlog and the router add up, and the results leave late too.
+- **Streams to a proxy that shares one CPU with seven nodes,** at 2.5 times saturation, had no timeout in five runs of the final code, but their worst seconds were 1, 6, 7, 35 and 56%. The cause of the low ones is not traced.
+  The likely one is that the 100 operations of a late stream complete slowly on starved nodes, and still keep those busy.
+- **Streams to nodes that are starved of CPU time** have some operations that miss a timeout of 2 s, under 1% in the runs above. The waits in the unread input, the stream's backlog and the router add up, and the results leave late too.
   A caller that then abandons its stream, as `wqkv bench` does, loses the other operations on it.
 - A backlog is detected after 0.25 to 0.75 s, and the server then refuses nearly everything until it has caught up. So the worst second is usually the first or second.
 - A burst that keeps arriving for that long, or exceeds 4 MiB, looks like an overload. Calls without a deadline have no such refusal.

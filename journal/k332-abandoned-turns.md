@@ -36,6 +36,7 @@ Open loops for 6 s, with functions that spin, on seven CPUs that five nodes shar
 | 256 | 150 ms | 5 ms | 2.5 times | 78 to 82 | 0 | 1 s |
 | 256 | 10 s | 5 ms | 10 times | 87 to 90 | 0 | 2 s |
 
+With that rule, and on a quieter host, the first case had 88 to 91%, the fourth 62 to 68% and the sixth 66 to 86%, all without a timeout.
 With 256 clients and 150 ms, a turn has only the two or three calls that are young enough, so round trips take half of the key's time.
 
 **Remains.** With trivial functions the capacity is the callers' CPU time. `scenario limit-updates --clients 256 --timeout 2s` carried 240,000 calls/s with no failure.
