@@ -32,9 +32,24 @@ func TestStreamRefusesAnOverdueOperation(t *testing.T) {
 	}
 }
 
-// Each call occupies the connection's reader for at least a millisecond, so the last ones wait for over twice their timeout.
+// The last calls wait for over twice their timeout.
 func TestOverdueUnaryCallIsRefused(t *testing.T) {
-	const callCount = 600
+	if countRefusedCalls(t, 600, "250m") == 0 {
+		t.Error("no call was refused, expected resource_exhausted for the overdue ones")
+	}
+}
+
+// Two calls are fewer than the measurements that show an overload, however slow the machine is.
+func TestTimelyUnaryCallIsNotRefused(t *testing.T) {
+	for timeout, callCount := range map[string]uint32{"": 600, "1H": 2} {
+		if refusedCount := countRefusedCalls(t, callCount, timeout); refusedCount > 0 {
+			t.Errorf("%d of %d calls with the grpc-timeout %q were refused, expected none", refusedCount, callCount, timeout)
+		}
+	}
+}
+
+// countRefusedCalls sends a burst of calls, each of which occupies the connection's reader for at least a millisecond. An empty timeout is omitted.
+func countRefusedCalls(t *testing.T, callCount uint32, timeout string) int64 {
 	f, handledCalls := newFixture(t, security.RoleRead), make(chan struct{}, callCount)
 	var refusalCount atomic.Int64
 	f.service.config.ObserveCall = func(_, code string, _ time.Duration) {
@@ -64,12 +79,14 @@ func TestOverdueUnaryCallIsRefused(t *testing.T) {
 	requireNoError(t, framer.WriteSettings())
 	var headers bytes.Buffer
 	encoder, message := hpack.NewEncoder(&headers), mustMarshal(&wqkvv1.GetRequest{Key: "k"})
-	for index := range uint32(callCount) {
+	for index := range callCount {
 		headers.Reset()
 		for _, field := range [][2]string{
-			{":method", "POST"}, {":scheme", "http"}, {":authority", "localhost"}, {":path", formatProcedure("Get")}, {"content-type", "application/grpc"}, {"grpc-timeout", "250m"},
+			{":method", "POST"}, {":scheme", "http"}, {":authority", "localhost"}, {":path", formatProcedure("Get")}, {"content-type", "application/grpc"}, {"grpc-timeout", timeout},
 		} {
-			requireNoError(t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
+			if field[1] != "" {
+				requireNoError(t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
+			}
 		}
 		requireNoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*index + 1, BlockFragment: headers.Bytes(), EndHeaders: true}))
 		requireNoError(t, framer.WriteData(2*index+1, true, append([]byte{0, 0, 0, 0, byte(len(message))}, message...)))
@@ -79,7 +96,5 @@ func TestOverdueUnaryCallIsRefused(t *testing.T) {
 	for range callCount {
 		<-handledCalls
 	}
-	if refusalCount.Load() == 0 {
-		t.Errorf("none of %d calls was refused, expected resource_exhausted for the overdue ones", callCount)
-	}
+	return refusalCount.Load()
 }

@@ -1,6 +1,7 @@
 package h2server
 
 import (
+	"context"
 	"testing"
 	"time"
 )
@@ -70,6 +71,31 @@ func TestOverloadIsRefusedInTimeAndKeepsItsGoodput(t *testing.T) {
 				t.Errorf("%+v: the outcome is %+v, expected no timeout, 85%% of the time for service, and a wait of at most %v", overload, outcome, maxOverloadedWait)
 			}
 		}
+	}
+}
+
+func TestClosedLoopAndOnePauseRefuseNothing(t *testing.T) {
+	const timeout, interval = 5 * time.Second, 10 * time.Millisecond
+	for name, computeWait := range map[string]func(elapsed time.Duration) time.Duration{
+		"closed loop": func(time.Duration) time.Duration { return 300 * time.Millisecond },
+		"one pause":   func(elapsed time.Duration) time.Duration { return max(3*time.Second-10*elapsed, 0) },
+	} {
+		var monitor backlogMonitor
+		for elapsed := time.Duration(0); elapsed < timeout; elapsed += interval {
+			now, wait := time.Unix(10, 0).Add(elapsed), computeWait(elapsed)
+			input := unreadInput{arrivedAt: now.Add(-wait), sizeBytes: int(wait.Milliseconds()) * modelRequestBytes}
+			if lateness := monitor.classifyRequest(input, timeout, now); lateness != Timely {
+				t.Fatalf("%s: the lateness is %d after %v, expected Timely", name, lateness, elapsed)
+			}
+		}
+	}
+}
+
+func TestMessageWithoutATimeoutIsAlwaysTimely(t *testing.T) {
+	s := &stream{connection: buildUnconnectedPeer(), id: 1}
+	s.arrivals.lastReadArrivedAt = time.Unix(1, 0)
+	if _, lateness := ClassifyMessage(context.WithValue(t.Context(), streamKey{}, s), 0, time.Unix(3600, 0)); lateness != Timely {
+		t.Errorf("the lateness is %d, expected Timely", lateness)
 	}
 }
 

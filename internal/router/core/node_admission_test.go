@@ -299,7 +299,7 @@ func TestBusyNodeCausesNoCopyOrHedgeUntilItIsSilent(t *testing.T) {
 			t.Errorf("%s: the followers of a busy leader received %d requests", kind, count)
 		}
 		f.leader.latency = time.Hour
-		f.runFor(4 * maxBusySilence)
+		f.runFor(maxBusySilence + minPingInterval + 2*TickInterval) // the next ping, and its silence
 		if f.countFollowerRequests() == 0 {
 			t.Errorf("%s: the followers of a silent leader received no request", kind)
 		}
