@@ -61,3 +61,13 @@ It cannot happen if the restore ends 10 minutes after the old cluster stopped. `
 
 **Tests.** `TestHoldThatRestoreLostGetsNoSecondTimeout`, `TestHoldThatNoRestoreLostGetsWholeTimeout` and `TestCaptureOfAmbiguousHoldNeedsFirstExpiry`, with mutants.
 `TestCaptureThatIsTimelyInEveryHistoryNeedsNoExpiry` and `TestCaptureOfNewDatedHoldNeedsNoExpiry` show that nothing else is refused. On processes, both cases were refused with one and with two payers, and the second also after a further backup and restore.
+
+### Review
+
+An independent model-run test resent lost holds with six kinds of timestamp, and captured them through JSON, gRPC, the Go client, the command line and a proxy of cc1d362a.
+It covered snapshots, `--salvage`, `--no-snapshot`, a backup of cc1d362a, two restores, a restart, accounts and legs. At protocol version 6 none was captured late. At version 5, undated holds and those from a fast clock were, as `docs/guarantees.md` says.
+
+| Gap | Fix | Test |
+|---|---|---|
+| For a backup that is no snapshot, the note of `restore` promised one `hold_timeout` before the refusals, which start at once | The note says so | `TestNoteSaysWhenCapturesNeedExpiresAt` |
+| Version 5 answered the field with "capture requires protocol version 6" | The message names the field | `TestVersion5RefusesExpiryOfCaptureByName` |

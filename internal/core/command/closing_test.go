@@ -1,8 +1,11 @@
 package command
 
 import (
+	"strings"
 	"testing"
 	"time"
+
+	"bunting.example/wqkv/internal/base/protocol"
 )
 
 func TestExpiryOfCaptureNeedsVersion6AndIsDecoded(t *testing.T) {
@@ -24,5 +27,12 @@ func TestExpiryOfCaptureNeedsVersion6AndIsDecoded(t *testing.T) {
 func TestDefaultTimestampIsNoExpiry(t *testing.T) {
 	if err := new(Command).SetCaptureExpiry(time.Unix(0, 0)); err == nil {
 		t.Error("expires_at is the Unix epoch and is accepted, expected an error")
+	}
+}
+
+func TestVersion5RefusesExpiryOfCaptureByName(t *testing.T) {
+	capture := Command{Kind: Capture, Capture: CaptureArguments{ExpiresAtMs: 7}}
+	if message := capture.RefuseVersion(protocol.Version5).Message; !strings.HasPrefix(message, "expires_at in a capture requires") {
+		t.Errorf("the message is %q, expected it to name expires_at", message)
 	}
 }

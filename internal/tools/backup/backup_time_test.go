@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -25,6 +26,15 @@ func TestBackupTimePrecedesEveryLostWrite(t *testing.T) {
 		timeMs := verified.getBackupTimeMs(startedAt.Add(time.Hour))
 		if timeMs != test.expectedMs {
 			t.Errorf("%s: the time is %d, expected %d", name, timeMs, test.expectedMs)
+		}
+	}
+}
+
+func TestNoteSaysWhenCapturesNeedExpiresAt(t *testing.T) {
+	for consistency, expected := range map[Consistency]string{ConsistencySnapshot: "once hold_timeout has passed", ConsistencyNone: "from now on"} {
+		verified := Backup{Manifest: &Manifest{Consistency: consistency}, shards: []verifiedShard{{horizons: &outcome.Horizons{}, recordCount: 1}}}
+		if note := verified.DescribeRefusedCaptures(); !strings.Contains(note, expected) {
+			t.Errorf("the note for the consistency %s is %q, expected it to contain %q", consistency, note, expected)
 		}
 	}
 }
