@@ -7,6 +7,9 @@ import "unsafe"
 // Value prefetches every cache line of *value. value may be nil.
 func Value[T any](value *T) { prefetchRange(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
 
+// Prefix prefetches the first size bytes of *value.
+func Prefix[T any](value *T, size uintptr) { prefetchRange(unsafe.Pointer(value), size) }
+
 // Slice prefetches every cache line of elements.
 func Slice[T any](elements []T) {
 	if len(elements) > 0 {

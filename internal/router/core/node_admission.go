@@ -233,7 +233,7 @@ func (a *nodeAdmission) releasePermit() {
 	a.window.ReleasePermit()
 }
 
-// noteResult takes the result of an attempt of op that was sent at sentAt.
+// noteResult takes the result of an attempt of op that was sent at sentAt. A definite one ends op, so it releases the permit under the same lock.
 func (s *Session) noteResult(op *operation, result *command.Result, sentAt, now time.Duration) {
 	signal := getSignal(result)
 	if signal == admission.SignalNone && !result.Status.IsDefinite() {
@@ -251,6 +251,10 @@ func (s *Session) noteResult(op *operation, result *command.Result, sentAt, now 
 	a.noteSignal(signal, sentAt, now)
 	if signal != admission.SignalRefusal {
 		a.retryTokens = min(a.retryTokens+1, maxRetryTokens)
+	}
+	if result.Status.IsDefinite() && op.node == s && !op.waitsForNode {
+		a.window.ReleasePermit()
+		op.nodePermit = nodePermit{}
 	}
 }
 

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"unsafe"
+
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/base/prefetch"
 	"bunting.example/wqkv/internal/core/command"
@@ -11,6 +13,8 @@ const (
 	prefetchDistance = 2
 	// A shorter frame has few responses, so their router has few operations, which are in the cache.
 	minPrefetchedFrameBytes = 256
+	// usedOperationBytes ends with the first attempt, which is the only one of most operations.
+	usedOperationBytes = unsafe.Offsetof(operation{}.attempts) + unsafe.Sizeof(attempt{})
 )
 
 // responsePrefetcher loads the operations of a frame's next responses. Thousands of operations in flight exceed a core's cache.
@@ -39,7 +43,7 @@ func (f *responsePrefetcher) prefetchNext() {
 	p := &f.core.partitions[id.getPartition()]
 	p.mutex.Lock()
 	if id.getSlot() < uint64(len(p.slots)) {
-		prefetch.Value(p.slots[id.getSlot()])
+		prefetch.Prefix(p.slots[id.getSlot()], usedOperationBytes)
 	}
 	p.mutex.Unlock()
 }
