@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"bunting.example/wqkv/internal/network/poll"
 )
@@ -23,8 +24,17 @@ type loop struct {
 	mutex sync.Mutex
 	// queuedLinks have pending requests. A link queues itself once per frame, which bounds them.
 	queuedLinks []*link
-	// tasks has at most one element for each goroutine that waits in RunOnLoop.
-	tasks []func()
+	// addedTasks has at most one element for each goroutine that waits in RunOnLoop.
+	addedTasks []loopTask
+}
+
+// LoopTask returns the least delay until its next call, or that it is done.
+type LoopTask = func() (delay time.Duration, isDone bool)
+
+type loopTask struct {
+	run   LoopTask
+	runAt time.Duration
+	done  chan struct{}
 }
 
 // loopSet starts the loops on demand, and assigns them in turn.
@@ -58,19 +68,17 @@ func (r *Router) selectLoop() (*loop, error) {
 	return selected, nil
 }
 
-// RunOnLoop runs task on one of the router's loops, like a callback, and waits for it. It must not overlap with Close.
+// RunOnLoop calls task on one of the router's loops, like a callback, until it is done. It must not overlap with Close.
+// A call precedes the frames of a round, and needs no other goroutine. An idle loop rounds the delay up to a millisecond.
 // With a LoopCount of 1, the operations that task submits cost about half the CPU time of others.
-func (r *Router) RunOnLoop(task func()) error {
+func (r *Router) RunOnLoop(task LoopTask) error {
 	selected, err := r.selectLoop()
 	if err != nil {
 		return err
 	}
 	done := make(chan struct{})
 	selected.mutex.Lock()
-	selected.tasks = append(selected.tasks, func() {
-		task()
-		close(done)
-	})
+	selected.addedTasks = append(selected.addedTasks, loopTask{run: task, done: done})
 	selected.mutex.Unlock()
 	selected.poller.Wake()
 	<-done
@@ -84,14 +92,25 @@ func (l *loop) queueLink(pending *link) {
 	l.poller.Wake()
 }
 
-func (l *loop) runTasks() {
+// runTasks calls the added tasks, and those of tasks that are due. It returns the unfinished ones.
+func (l *loop) runTasks(tasks []loopTask, now time.Duration) []loopTask {
 	l.mutex.Lock()
-	tasks := l.tasks
-	l.tasks = nil
+	tasks = append(tasks, l.addedTasks...)
+	l.addedTasks = nil
 	l.mutex.Unlock()
-	for _, task := range tasks {
-		task()
+	for index := len(tasks) - 1; index >= 0; index-- {
+		task := &tasks[index]
+		if now < task.runAt {
+			continue
+		}
+		delay, isDone := task.run()
+		task.runAt = now + delay
+		if isDone {
+			close(task.done)
+			tasks = slices.Delete(tasks, index, index+1)
+		}
 	}
+	return tasks
 }
 
 // takeLinks moves the queued links to the end of links.
@@ -107,14 +126,18 @@ func (r *Router) runLoop(l *loop) {
 	defer l.poller.Close()
 	defer context.AfterFunc(r.ctx, l.poller.Wake)()
 	var links []*link
+	var tasks []loopTask
 	for r.ctx.Err() == nil {
 		timeout := maxLoopWait
 		for _, delayed := range links {
 			timeout = min(timeout, delayed.sendAt-r.now())
 		}
 		startedAt := r.now()
+		for _, task := range tasks {
+			timeout = min(timeout, task.runAt-startedAt)
+		}
 		l.poller.Wait(timeout)
-		l.runTasks()
+		tasks = l.runTasks(tasks, r.now())
 		links = l.takeLinks(links)
 		now := r.now()
 		queuedCount := len(links)

@@ -15,7 +15,7 @@ func TestOneLoopRunsTasksAndCallbacksInTurn(t *testing.T) {
 	var unfinished sync.WaitGroup
 	eventCount := 0
 	for range burstCount {
-		err := f.router.RunOnLoop(func() {
+		err := f.router.RunOnLoop(func() (time.Duration, bool) {
 			for range burstSize {
 				eventCount++
 				unfinished.Add(1)
@@ -27,6 +27,7 @@ func TestOneLoopRunsTasksAndCallbacksInTurn(t *testing.T) {
 					}
 				})
 			}
+			return 0, true
 		})
 		if err != nil {
 			t.Fatal(err)
@@ -38,10 +39,28 @@ func TestOneLoopRunsTasksAndCallbacksInTurn(t *testing.T) {
 	}
 }
 
+func TestIdleLoopRepeatsTaskAfterItsDelay(t *testing.T) {
+	const callCount, delay = 5, 2 * time.Millisecond
+	f := newFixture(t, Config{LoopCount: 1})
+	remainingCount := callCount
+	startedAt := time.Now()
+	err := f.router.RunOnLoop(func() (time.Duration, bool) {
+		remainingCount--
+		return delay, remainingCount == 0
+	})
+	if elapsed := time.Since(startedAt); err != nil || remainingCount != 0 || elapsed < (callCount-1)*delay {
+		t.Errorf("RunOnLoop returned %v after %v with %d calls left, expected none after at least %v", err, elapsed, remainingCount, (callCount-1)*delay)
+	}
+}
+
 func TestClosedRouterStartsNoLoop(t *testing.T) {
 	closed := New(Config{Endpoints: []string{"127.0.0.1:1"}})
 	closed.Close()
-	if err := closed.RunOnLoop(func() { t.Error("the task ran") }); err == nil {
+	err := closed.RunOnLoop(func() (time.Duration, bool) {
+		t.Error("the task ran")
+		return 0, true
+	})
+	if err == nil {
 		t.Error("RunOnLoop succeeded, expected an error")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"runtime"
+	"time"
 
 	"bunting.example/wqkv/internal/core/command"
 )
@@ -21,8 +22,8 @@ const (
 // loopStore is a Store with one loop.
 type loopStore interface {
 	Store
-	// RunOnLoop runs task like a callback, and waits for it.
-	RunOnLoop(task func()) error
+	// RunOnLoop calls task like a callback, and again after each delay, until it is done.
+	RunOnLoop(task func() (delay time.Duration, isDone bool)) error
 }
 
 // loopStoreOpener is a Store that can open others like itself, each with one loop and connections of its own.

@@ -23,10 +23,15 @@ func (s *loopingStore) openLoopStore(ctx context.Context) (loopStore, error) {
 	return added, ctx.Err()
 }
 
-func (s *loopingStore) RunOnLoop(task func()) error {
-	s.taskCount++
-	task()
-	return nil
+func (s *loopingStore) RunOnLoop(task func() (time.Duration, bool)) error {
+	for {
+		s.taskCount++
+		delay, isDone := task()
+		if isDone {
+			return nil
+		}
+		time.Sleep(delay)
+	}
 }
 
 func TestHighRateIsDividedAmongLoops(t *testing.T) {

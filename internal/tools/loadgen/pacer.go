@@ -71,25 +71,34 @@ func (g *generator) startStream(group *errgroup.Group, totalRate float64, isHot 
 
 // paceOperations never waits for an answer, and skips a late operation only beyond Config.MaxSendDelay.
 func (p *pacer) paceOperations() error {
+	g := p.generator
+	if p.loop != nil {
+		return cmp.Or(p.loop.RunOnLoop(p.runRound), g.ctx.Err())
+	}
 	timer, err := newPreciseTimer()
 	if err != nil {
 		return err
 	}
 	defer timer.close()
-	g, startBurst := p.generator, p.startBurst
-	for p.getIntendedTime() < p.to && g.ctx.Err() == nil && err == nil {
+	for !p.isDone() && err == nil {
 		delay := p.getIntendedTime() - g.ledger.getTime()
-		switch {
-		case delay > 0 || p.mustYield:
+		if delay > 0 || p.mustYield {
 			p.mustYield = false
 			err = timer.sleep(min(max(delay, minPacerSleep), maxPacerSleep))
-		case p.loop != nil:
-			err = p.loop.RunOnLoop(startBurst)
-		default:
-			startBurst()
+		} else {
+			p.startBurst()
 		}
 	}
 	return cmp.Or(err, g.ctx.Err())
+}
+
+func (p *pacer) isDone() bool { return p.getIntendedTime() >= p.to || p.generator.ctx.Err() != nil }
+
+// runRound is the task of p.loop. A goroutine that handed each burst to the loop would miss every other round.
+func (p *pacer) runRound() (delay time.Duration, isDone bool) {
+	p.startBurst()
+	delay = p.getIntendedTime() - p.generator.ledger.getTime()
+	return min(max(delay, minPacerSleep), maxPacerSleep), p.isDone()
 }
 
 // getIntendedTime returns the start of the next operation, which is p.to if there is none.
@@ -126,5 +135,5 @@ func (p *pacer) startBurst() {
 		p.sequence++
 	}
 	// The Go runtime polls sockets only every 10 ms while no thread is idle, which would delay the answers.
-	p.mustYield = maxDelay > 0 && p.loop == nil
+	p.mustYield = maxDelay > 0
 }
