@@ -34,7 +34,7 @@ func (s *Shard) admitRequest(ticket Ticket, keyHash uint64, deadline time.Durati
 	if command.PeekKind(body) == command.Get {
 		admitted.weight = 1
 	}
-	s.addPending(1, admitted)
+	s.addPending(1, &admitted)
 	return admitted
 }
 
@@ -59,7 +59,7 @@ func (s *Shard) MeasurePending() (weight, sizeBytes int) {
 }
 
 // addPending takes a requestCount of 1 or -1.
-func (s *Shard) addPending(requestCount int, counted request) {
+func (s *Shard) addPending(requestCount int, counted *request) {
 	weight, sizeBytes := requestCount*int(counted.weight), requestCount*int(counted.sizeBytes)
 	s.pendingWeight += weight
 	s.pendingBytes += sizeBytes
@@ -70,7 +70,7 @@ func (s *Shard) addPending(requestCount int, counted request) {
 
 // respond answers with env.result.
 func (s *Shard) respond(answered request) {
-	if s.addPending(-1, answered); s.pendingWeight < 0 || s.pendingBytes < 0 {
+	if s.addPending(-1, &answered); s.pendingWeight < 0 || s.pendingBytes < 0 {
 		invariant.Failf("shard %d: answering ticket %d leaves pending requests of weight %d and %d bytes", s.GetShard(), answered.ticket, s.pendingWeight, s.pendingBytes)
 	}
 	if answered.hasShortTimeout {

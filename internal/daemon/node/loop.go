@@ -4,10 +4,17 @@ import (
 	"runtime"
 	"time"
 
+	"bunting.example/wqkv/internal/base/prefetch"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/network/poll"
+)
+
+// The targets are prefetched while 1/minUsedTargetDivisor of them are in use, and they fit in a part of a core's cache.
+const (
+	minUsedTargetDivisor = 8
+	maxPrefetchedTargets = 8 << 10
 )
 
 // replyTarget says where the result of a request goes.
@@ -69,6 +76,7 @@ func (l *eventLoop) run() {
 		l.engine.SetTime(now)
 		l.iterationTime = now.Monotonic
 		l.applyInputs(&batch)
+		l.prefetchTargets()
 		if isRoundDue {
 			l.node.inbox.requests.drainRequests(l.engine.PrefetchRequest, l.submitRequest)
 		}
@@ -121,7 +129,7 @@ func (l *eventLoop) applyInputs(batch *inputs) {
 
 func (l *eventLoop) submitRequest(request *clientRequest, body []byte) {
 	l.roundTime = l.iterationTime
-	ticket := l.allocateTicket(request.replyTarget)
+	ticket := l.allocateTicket(&request.replyTarget)
 	if !l.keySampler.Skip() {
 		l.targets[ticket-1].isSampled = true
 		l.keySampler.beginSample(ticket, request.shard, body)
@@ -135,15 +143,25 @@ func (l *eventLoop) submitRequest(request *clientRequest, body []byte) {
 	})
 }
 
-func (l *eventLoop) allocateTicket(target replyTarget) engine.Ticket {
-	target.admittedAt = l.iterationTime
-	if last := len(l.freeTickets) - 1; last >= 0 {
-		ticket := l.freeTickets[last]
-		l.freeTickets, l.targets[ticket-1] = l.freeTickets[:last], target
-		return ticket
+// prefetchTargets loads all targets if many are in use. A busy iteration evicts them, and then uses them in no order.
+func (l *eventLoop) prefetchTargets() {
+	usedCount := len(l.targets) - len(l.freeTickets)
+	if len(l.targets) <= min(usedCount*minUsedTargetDivisor, maxPrefetchedTargets) {
+		prefetch.Slice(l.targets)
 	}
-	l.targets = append(l.targets, target)
-	return engine.Ticket(len(l.targets))
+}
+
+func (l *eventLoop) allocateTicket(target *replyTarget) engine.Ticket {
+	var ticket engine.Ticket
+	if last := len(l.freeTickets) - 1; last >= 0 {
+		ticket, l.freeTickets = l.freeTickets[last], l.freeTickets[:last]
+		l.targets[ticket-1] = *target
+	} else {
+		l.targets = append(l.targets, *target)
+		ticket = engine.Ticket(len(l.targets))
+	}
+	l.targets[ticket-1].admittedAt = l.iterationTime
+	return ticket
 }
 
 func (l *eventLoop) sendResponses() {
