@@ -61,3 +61,12 @@ A node has the same rates for the share of a CPU that its event loop leaves.
 
 **Tests.** `TestBurstIsServedWithinItsDeadlines`, `TestOverloadIsRefusedInTimeAndKeepsItsGoodput`, `TestReadAheadIsBoundedAndDatesTheInput`, `TestOnlyAStreamWithTimeoutsReadsBeyondItsWindow`, `TestStreamThatRefillsItsBacklogIsServedAgain`,
 `TestShortHeadersAreReadAsByTheFramer`, `TestCachedHeaderBlocksFollowTheTable`, `TestResendOfAnUnknownWriteIsNotRefusedEarly` and `TestYieldRunsTheGoroutinesThatWaitForInput`, each with a mutant. The first two replace the tests of the PING.
+
+## An independent test of the read-ahead
+
+A model-run test sent overloads from grpc-go, grpcio and grpc-js, directly and through nginx and HAProxy, with TLS and grants, gzip and CONTINUATION frames, and read every key back. No refused or denied write was applied, and the race detector reported nothing.
+`FuzzHeaderBlocks` compares the short headers with the standard decoder. The test found [K430](k430-reset-of-idle-stream.md), and one fault of this change:
+
+**One expired call got a whole burst refused.** Its expiry counted as an overload of the connection, and the others then waited for at most 400 ms, whatever their timeouts.
+Of 40,000 `Add`s with a timeout of 10 s, an idle proxy refused 71 to 11,550 (four runs) if every 1,000th had 20 ms instead, and none without those. A caller that propagates its deadlines sends such calls.
+Each doubling of the timeout now has its own monitor (`TestShortTimeoutsGetNoOtherRequestOfABurstRefused`).

@@ -10,6 +10,9 @@ func init() {
 		original:    "maxWait = min(maxWait, admission.OverloadDelay)",
 		testPackage: "frontend/h2server", testName: "TestOverloadIsRefusedInTimeAndKeepsItsGoodput",
 	}, mutant{
+		name: "timeouts_share_a_backlog_monitor", file: "frontend/h2server/backlog.go", original: "len(m)-1)", replacement: "0)",
+		testPackage: "frontend/h2server", testName: "TestShortTimeoutsGetNoOtherRequestOfABurstRefused",
+	}, mutant{
 		name: "stream_refuses_without_catching_up", file: "frontend/h2server/catch_up.go", original: "retryAt: now.Add(catchUpBackoff)",
 		testPackage: "frontend/h2server", testName: "TestStreamThatRefillsItsBacklogIsServedAgain",
 	}, mutant{

@@ -52,6 +52,9 @@ func ClassifyMessage(ctx context.Context, timeout time.Duration, now time.Time) 
 	if !s.readsAhead {
 		return s.arrivals.lastReadArrivedAt, Timely
 	}
+	if s.backlog == nil {
+		s.backlog = new(backlogMonitors)
+	}
 	s.returnWindow()
 	input := unreadInput{arrivedAt: s.arrivals.lastReadArrivedAt, sizeBytes: s.body.Len(), isLimited: s.receiveWindow < streamWindowBytes/2 && !s.isRequestComplete}
 	return input.arrivedAt, s.catchUp.reviseLateness(s.backlog.classifyRequest(input, timeout, now), input, s.receivedBytes, now)

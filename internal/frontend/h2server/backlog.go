@@ -5,6 +5,7 @@ package h2server
 // that does not shrink is an overload: its older requests are refused, which is cheap, and the CPU time that is left serves the others.
 
 import (
+	"math/bits"
 	"time"
 
 	"bunting.example/wqkv/internal/core/admission"
@@ -26,6 +27,9 @@ const (
 	// A shorter wait would turn a closed loop with many requests in flight into a flood of refusals.
 	overloadedWaitDivisor = 6
 	maxOverloadedWait     = 400 * time.Millisecond
+	// The first class of timeouts ends at firstClassTimeout, and each further one at twice the previous. The last has no end.
+	firstClassTimeout = 16 * time.Millisecond
+	timeoutClassCount = 10
 )
 
 // Lateness classifies a request by its wait before it was read.
@@ -47,6 +51,18 @@ type unreadInput struct {
 	sizeBytes int
 	// isLimited means that the read-ahead has stopped, so older input may wait with the caller.
 	isLimited bool
+}
+
+// backlogMonitors has a monitor for each class of timeouts. A burst is an overload only for the requests with a
+// short timeout, such as the last call of a caller whose deadline is near, and their expiry must not get the others refused.
+type backlogMonitors [timeoutClassCount]backlogMonitor
+
+// classifyRequest takes any timeout: that of a call is negative if its message has arrived after its deadline.
+func (m *backlogMonitors) classifyRequest(input unreadInput, timeout time.Duration, now time.Time) Lateness {
+	if timeout <= 0 {
+		return Expired
+	}
+	return m[min(bits.Len64(uint64(timeout/firstClassTimeout)), len(m)-1)].classifyRequest(input, timeout, now)
 }
 
 // backlogMonitor belongs to the goroutine that takes the requests of one backlog. It reads no clock.

@@ -12,6 +12,8 @@ const modelRequestBytes = 80
 type backlogModel struct {
 	requestCount                                int
 	interval, serviceTime, refusalTime, timeout time.Duration
+	// shortTimeout, unless it is zero, is that of an additional request after each 1,000. The outcome omits those.
+	shortTimeout time.Duration
 }
 
 type backlogOutcome struct {
@@ -23,7 +25,7 @@ type backlogOutcome struct {
 
 func (m backlogModel) runRequests() (outcome backlogOutcome) {
 	const capacity = maxReadAheadBytes / modelRequestBytes
-	var monitor backlogMonitor
+	var monitor backlogMonitors
 	var now time.Duration
 	epoch, takenAt := time.Unix(1, 0), make([]time.Duration, m.requestCount)
 	for index := range m.requestCount {
@@ -36,6 +38,9 @@ func (m backlogModel) runRequests() (outcome backlogOutcome) {
 		}
 		unreadCount := min(int(now/m.interval), m.requestCount-1) - index
 		input := unreadInput{arrivedAt: epoch.Add(arrivedAt), sizeBytes: min(unreadCount, capacity) * modelRequestBytes, isLimited: unreadCount >= capacity}
+		if m.shortTimeout != 0 && index%1000 == 0 {
+			monitor.classifyRequest(input, m.shortTimeout, epoch.Add(now))
+		}
 		if monitor.classifyRequest(input, m.timeout, epoch.Add(now)) == Timely {
 			now += m.serviceTime
 		} else {
@@ -55,6 +60,15 @@ func TestBurstIsServedWithinItsDeadlines(t *testing.T) {
 		{requestCount: 20_000, interval: 5 * time.Microsecond, serviceTime: 25 * time.Microsecond, timeout: time.Second},
 		{requestCount: 50_000, interval: time.Microsecond, serviceTime: 100 * time.Microsecond, timeout: 10 * time.Second},
 	} {
+		if outcome := burst.runRequests(); outcome.refusedCount > 0 {
+			t.Errorf("%+v: the outcome is %+v, expected no refusal", burst, outcome)
+		}
+	}
+}
+
+func TestShortTimeoutsGetNoOtherRequestOfABurstRefused(t *testing.T) {
+	for _, shortTimeout := range []time.Duration{-time.Millisecond, time.Millisecond, 150 * time.Millisecond, time.Second} {
+		burst := backlogModel{requestCount: 40_000, interval: 5 * time.Microsecond, serviceTime: 50 * time.Microsecond, timeout: 10 * time.Second, shortTimeout: shortTimeout}
 		if outcome := burst.runRequests(); outcome.refusedCount > 0 {
 			t.Errorf("%+v: the outcome is %+v, expected no refusal", burst, outcome)
 		}

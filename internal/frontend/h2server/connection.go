@@ -65,7 +65,7 @@ type connection struct {
 	// Used only by the reading goroutine.
 	permit              IntakePermit
 	input               inputReader
-	backlog             backlogMonitor
+	backlog             backlogMonitors
 	unaryRoutes         map[unaryRoute]UnaryHandler
 	unacknowledgedBytes uint32 // of the connection's receive window
 

@@ -50,7 +50,7 @@ type stream struct {
 	arrivals bodyArrivals
 	// readsAhead lets body exceed streamWindowBytes. backlog and catchUp belong to the goroutine that reads the body.
 	readsAhead        bool
-	backlog           backlogMonitor
+	backlog           *backlogMonitors
 	catchUp           catchUpAttempt
 	receiveWindow     int
 	contentLength     int64 // -1 if not declared
