@@ -92,6 +92,17 @@ func TestInvalidRequestsResetOnlyTheirStream(t *testing.T) {
 	}
 }
 
+func TestResetOfAnIdleStreamFailsNoOtherCall(t *testing.T) {
+	c := startServer(t, time.Minute).dialFrames(t)
+	requireNoError(t, c.WriteRSTStream(3, http2.ErrCodeCancel))
+	for _, id := range []uint32{1, 5} {
+		c.sendCall(id, "/unary/Echo")
+		if data := readNext[*http2.DataFrame](c); data.StreamID != id {
+			t.Errorf("stream %d has a response, expected stream %d", data.StreamID, id)
+		}
+	}
+}
+
 func TestEarlyResponseEndsAfterItsRequestOrATimeout(t *testing.T) {
 	c := startServer(t, time.Minute).dialFrames(t)
 	c.sendHeaders(1, "/refuse")

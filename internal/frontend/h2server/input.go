@@ -146,11 +146,11 @@ func (c *connection) processControlFrame(frame http2.Frame) error {
 	case *http2.WindowUpdateFrame:
 		return c.processWindowUpdate(frame)
 	case *http2.RSTStreamFrame:
-		s, err := c.findStream(frame.StreamID)
-		if s != nil {
+		// RFC 9113 makes the reset of an idle stream a connection error. But grpcio sends one for a call whose deadline
+		// precedes its HEADERS, and closing the connection would fail all other calls. Lower stream IDs may still follow.
+		if s := c.streams[frame.StreamID]; s != nil {
 			s.close()
 		}
-		return err
 	case *http2.PushPromiseFrame:
 		return errProtocol
 	}
