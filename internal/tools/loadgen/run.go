@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -25,6 +27,19 @@ const ballastBytes = 256 << 20
 
 // allocateBallast serves all generators of a process: a second allocation would have to clear its pages.
 var allocateBallast = sync.OnceValue(func() []byte { return make([]byte, ballastBytes) })
+
+// residentHeapBytes takes about 30,000 operations in flight.
+const residentHeapBytes = 64 << 20
+
+// makeHeapResident leaves free pages that need no fault. A page fault in a VM takes longer than an operation, so a
+// loop that allocates its operations on new pages falls behind, and then needs more: see journal/late-generator.md.
+func makeHeapResident() {
+	pages := make([]byte, residentHeapBytes)
+	for offset := 0; offset < len(pages); offset += os.Getpagesize() {
+		pages[offset] = 1
+	}
+	runtime.GC()
+}
 
 // Generate performs one generator's share of a run.
 func Generate(ctx context.Context, config Config, store Store) (*Result, error) {
@@ -48,6 +63,9 @@ func Generate(ctx context.Context, config Config, store Store) (*Result, error) 
 	}
 	if err != nil {
 		return nil, err
+	}
+	if len(loopStores) > 0 {
+		makeHeapResident()
 	}
 	if config.WaitForStart != nil {
 		if config.StartAt, err = config.WaitForStart(); err != nil {
