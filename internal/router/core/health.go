@@ -192,6 +192,9 @@ func (c *Connection) updateHealth(now, silence, baseline time.Duration) {
 	awaitingSince := c.awaitingSince.Load()
 	isOverdue := awaitingSince != 0 && now-awaitingSince > c.getPingDelay()
 	pingInterval := min(max((now-c.degradedAt.Load())/4, minPingInterval), maxPingInterval)
+	if now-c.lastUsedAt > maxPingInterval {
+		pingInterval = min(now-c.lastUsedAt, maxUnusedPingInterval)
+	}
 	sincePing := now - c.pingAnsweredAt.Load()
 	isDue := isOverdue || next != healthy && sincePing > pingInterval
 	if !isDue || c.pingSentAt.Load() != 0 {

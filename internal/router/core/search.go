@@ -13,8 +13,12 @@ import (
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
-// searchStepNodeCount nodes are added to a search in each searchStepInterval. It covers a cell.
-const searchStepNodeCount = 32
+const (
+	// searchStepNodeCount nodes are added to a search in each searchStepInterval. It covers a cell.
+	searchStepNodeCount = 32
+	// minLiveMemberCount exceeds one, since a single replica may have been removed without its knowledge.
+	minLiveMemberCount = 2
+)
 
 var probeBody = command.BuildProbe().AppendTo(nil)
 
@@ -55,9 +59,23 @@ func (op *operation) mayHaveReachedReplica() bool {
 	return op.message != "" || op.slowestRefusal > 0 && op.attemptMask != 0
 }
 
+// hasLiveMembers reports that the shard is probably where the route says, and only waits for a quorum or a leader.
+func (r *route) hasLiveMembers(now time.Duration) bool {
+	liveCount := 0
+	for _, member := range r.candidates[:r.memberCount] {
+		conn := member.conn.Load()
+		isReachable := conn != nil && conn.getHealth() != unresponsive || conn == nil && member.isDialingSince(now-maxDialBackoff)
+		if isReachable && r.skippedUntil[member] <= r.search.unansweredSince {
+			liveCount++
+		}
+	}
+	return liveCount >= minLiveMemberCount
+}
+
 // advanceSearch probes the next nodes for op, if a step is due. A shard whose replicas refuse has almost always lost only its quorum.
 // All routers see that at once, for many shards, and their probes would saturate the small machines that the quorum waits for.
-// So such a search gets only the lowest rate. journal/zone-cut.md has the measurements.
+// So such a search gets only the lowest rate, and one beside live members stays in their cell: elsewhere most probes
+// would need a new connection. journal/zone-cut.md and journal/overload-on-300-machines.md have the measurements.
 func (r *Core) advanceSearch(op *operation, now time.Duration) {
 	shardRoute := op.route
 	search, nodes := &shardRoute.search, shardRoute.clusterMap.Nodes
@@ -65,11 +83,15 @@ func (r *Core) advanceSearch(op *operation, now time.Duration) {
 		return
 	}
 	search.nextStepAt = now + searchStepInterval
-	if search.nextPassAt == 0 || search.nodeCursor == 2*len(nodes) && now >= search.nextPassAt {
+	endCursor := 2 * len(nodes)
+	if now-search.unansweredSince < otherCellSearchDelay && shardRoute.hasLiveMembers(now) {
+		endCursor = len(nodes)
+	}
+	if search.nextPassAt == 0 || search.nodeCursor >= endCursor && now >= search.nextPassAt {
 		search.nodeCursor, search.unprobed = 0, nil
 	}
 	cell, addedCount := findShardCell(shardRoute.clusterMap, shardRoute.shard), 0
-	for ; search.nodeCursor < 2*len(nodes) && addedCount < searchStepNodeCount; search.nodeCursor++ {
+	for ; search.nodeCursor < endCursor && addedCount < searchStepNodeCount; search.nodeCursor++ {
 		if node := &nodes[search.nodeCursor%len(nodes)]; node.State != placement.Removed && (node.Cell == cell) == (search.nodeCursor < len(nodes)) {
 			search.unprobed, addedCount = append(search.unprobed, r.GetSession(node.ID)), addedCount+1
 		}
@@ -88,11 +110,8 @@ func (r *Core) advanceSearch(op *operation, now time.Duration) {
 	})
 }
 
-// handleProbeResponse corrects a route from a node that has a replica of its shard.
+// handleProbeResponse corrects a route from a node that has a replica of its shard, or from a presumed member that has none.
 func (r *Core) handleProbeResponse(source *Session, probeID uint64, result *command.Result, now time.Duration) {
-	if !isFromReplica(result) {
-		return
-	}
 	shard := probeID - BuildProbeID(0)
 	p := &r.partitions[shard%partitionCount]
 	p.mutex.Lock()
@@ -101,6 +120,12 @@ func (r *Core) handleProbeResponse(source *Session, probeID uint64, result *comm
 		return // no probe had this ID
 	}
 	shardRoute := p.routes[shard/partitionCount]
+	if !isFromReplica(result) {
+		if result.Status == command.StatusRedirect && slices.Contains(shardRoute.candidates[:shardRoute.memberCount], source) {
+			shardRoute.noteNonMember(source, now)
+		}
+		return
+	}
 	if !result.Status.IsDefinite() {
 		r.addKnownReplicas(shardRoute, result.Members)
 		return

@@ -91,3 +91,46 @@ func TestSlowShardCausesNoSearch(t *testing.T) {
 		t.Fatalf("the router has %d connections; expected %d", len(m.links), len(m.replicas))
 	}
 }
+
+func TestSearchBesideLiveMembersStaysInTheCell(t *testing.T) {
+	m := newShardModel(t, 200)
+	m.disconnect(m.listIntended()[:4]...)
+	for _, id := range m.listIntended()[4:] {
+		m.overrides[id] = answerWith(buildNoQuorumResult(m.listIntended()))
+	}
+	m.core.Submit(testShard, buildRequest(command.Add), Options{Timeout: time.Minute}, m.now, func(*command.Result) {})
+	m.runFor(otherCellSearchDelay - 100*time.Millisecond)
+	for _, link := range m.links {
+		node := m.clusterMap.FindNode(link.conn.session.id)
+		if node.Cell != findShardCell(m.clusterMap, testShard) {
+			t.Fatalf("the router is connected to cell %d; expected only the shard's before %v", node.Cell, otherCellSearchDelay)
+		}
+	}
+	outsiders := m.listOutsiders()
+	m.replicas = outsiders[len(outsiders)-5:]
+	m.expectStatus(buildRequest(command.Get), 5*time.Second, command.StatusOK)
+}
+
+func TestUnusedSlowNodeIsPingedRarely(t *testing.T) {
+	m := newShardModel(t, 12)
+	slow := m.links[len(m.links)-1]
+	slow.latency = 300 * time.Millisecond
+	slow.conn.readLatency.Store(slow.latency)
+	sendRequests := func(duration time.Duration) {
+		for end := m.now + duration; m.now < end; m.runFor(50 * time.Millisecond) {
+			m.expectStatus(buildRequest(command.Add), time.Second, command.StatusOK)
+			m.expectStatus(buildRequest(command.Get), time.Second, command.StatusOK)
+		}
+	}
+	sendRequests(10 * time.Second)
+	slow.pingCount = 0
+	sendRequests(4 * maxUnusedPingInterval)
+	if slow.pingCount < 1 || slow.pingCount > 4 {
+		t.Fatalf("the slow node got %d pings in %v; expected 1 to 4", slow.pingCount, 4*maxUnusedPingInterval)
+	}
+	slow.latency = time.Millisecond
+	sendRequests(maxUnusedPingInterval + time.Second)
+	if state := slow.conn.getHealth(); state != healthy {
+		t.Fatalf("the recovered node has health %d; expected healthy", state)
+	}
+}

@@ -85,6 +85,8 @@ const (
 const (
 	// refusedSearchDelay replaces fallbackDelay while replicas refuse, which usually means an election or a missing quorum.
 	refusedSearchDelay = 1500 * time.Millisecond
+	// otherCellSearchDelay exceeds the onset of a slow majority, and leaves half of the default timeout.
+	otherCellSearchDelay = 5 * time.Second
 	// searchStepInterval lets the nodes of one step connect and answer before the next are dialed.
 	searchStepInterval = 50 * time.Millisecond
 	// The pause between two passes is minSearchPause plus half the time without an answer, at most maxSearchPause.
@@ -166,6 +168,9 @@ const (
 	// A degraded node is pinged at a quarter of the age of its fault, within these bounds: short faults end soon, and long ones cost little.
 	minPingInterval = 10 * time.Millisecond
 	maxPingInterval = time.Second
+	// The interval of a degraded connection that is not used grows with that time, up to maxUnusedPingInterval.
+	// Hundreds of routers find a saturated machine slow at once, and their pings would keep it saturated.
+	maxUnusedPingInterval = 5 * time.Second
 	// After maxSilentDuration the router reconnects, rather than wait out TCP's retransmission backoff.
 	maxSilentDuration = 4 * time.Second
 )
