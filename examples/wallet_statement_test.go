@@ -20,7 +20,7 @@ func TestWalletStatement(t *testing.T) {
 	expectResponse(t, "PUT", url+"bob", `{"id":"s2","balance":5}`, "200")
 	expectResponse(t, "GET", url+"alice/payments/p1", "", `200 {"state":"not_found"}`)
 	expectResponse(t, "PUT", url+"alice/payments/p1", `{"to":"bob","amount":30,"note":"lunch"}`, `200 {"applied":true}`)
-	expectResponse(t, "PUT", url+"alice/payments/p2", `{"to":"bob","amount":10,"hold":true}`, `200 {"applied":true}`)
+	expectResponse(t, "PUT", url+"alice/payments/p2", `{"to":"bob","amount":10,"hold":true}`, heldResponse)
 	expectResponse(t, "GET", url+"alice/payments/p1", "", `200 {"state":"applied"}`)
 	expectResponse(t, "GET", url+"alice/payments/p2", "", `200 {"state":"held"}`)
 	expectResponse(t, "GET", url+"alice/statement", "", `"kind":"hold","amount":-10,"balance":60,"counterparty":"bob","payment_id":"p2"}`)

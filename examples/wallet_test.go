@@ -61,6 +61,24 @@ func expectResponse(t *testing.T, method, url, body, expected string) {
 	}
 }
 
+// heldResponse starts the answer to a hold that is open.
+const heldResponse = `200 {"applied":true,"expires_at":"`
+
+func TestWalletPassesExpiresAtFromHoldToCapture(t *testing.T) {
+	url, _ := startWallet(t, buildBinary(t, "wallet"), startCluster(t, requestRetention).ListEndpoints())
+	for _, name := range []string{"alice", "bob"} {
+		expectResponse(t, "PUT", url+name, `{"id":"s1","balance":100}`, "200")
+	}
+	response := callWallet("PUT", url+"alice/payments/p1", `{"to":"bob","amount":50,"hold":true}`)
+	expiresAtSuffix, ok := strings.CutPrefix(response, heldResponse)
+	if !ok {
+		t.Fatalf("the hold returned %q, expected an expires_at", response)
+	}
+	expectResponse(t, "PUT", url+"alice/payments/p1/capture", `{"amount":20,"expires_at":"1960-01-01T00:00:00Z"}`, "expires_at is 1960")
+	expectResponse(t, "PUT", url+"alice/payments/p1/capture", `{"amount":20,"expires_at":"`+expiresAtSuffix, `200 {"applied":true}`)
+	expectResponse(t, "GET", url+"bob", "", `200 {"balance":120}`)
+}
+
 func TestWalletPayments(t *testing.T) {
 	const applied, declined = `200 {"applied":true}`, `200 {"applied":false,"reason":"below_min_balance"}`
 	endpoints, binary := startCluster(t, requestRetention).ListEndpoints(), buildBinary(t, "wallet")
@@ -82,8 +100,8 @@ func TestWalletPayments(t *testing.T) {
 		{"alice/payments/s1", `{"to":"bob","amount":11}`, "409"},
 		{"alice/payments/missing", `{"to":"nobody","amount":1}`, "destination_not_found"},
 		{"alice/payments/negative", `{"to":"bob","amount":-1}`, "400"},
-		{"alice/payments/captured", `{"to":"bob","amount":50,"hold":true}`, applied},
-		{"alice/payments/voided", `{"to":"bob","amount":40,"hold":true}`, applied},
+		{"alice/payments/captured", `{"to":"bob","amount":50,"hold":true}`, heldResponse},
+		{"alice/payments/voided", `{"to":"bob","amount":40,"hold":true}`, heldResponse},
 		{"alice/payments/uncovered", `{"to":"bob","amount":1}`, declined},
 		{"alice/payments/null", `{"to":"bob","amount":1,"hold":null}`, "400 invalid request: hold is null"},
 		{"alice/payments/captured/capture", `{"amount": null}`, "400 invalid request: amount is null"},

@@ -69,5 +69,6 @@ It covered snapshots, `--salvage`, `--no-snapshot`, a backup of cc1d362a, two re
 
 | Gap | Fix | Test |
 |---|---|---|
+| The wallet example neither returned nor accepted `expires_at`, so a restored cluster refused every capture of its holds without `created_at` | It passes the field both ways | `TestWalletPassesExpiresAtFromHoldToCapture` |
 | For a backup that is no snapshot, the note of `restore` promised one `hold_timeout` before the refusals, which start at once | The note says so | `TestNoteSaysWhenCapturesNeedExpiresAt` |
 | Version 5 answered the field with "capture requires protocol version 6" | The message names the field | `TestVersion5RefusesExpiryOfCaptureByName` |

@@ -27,7 +27,7 @@ type account struct {
 // datedOrder is part of every order.
 type datedOrder struct {
 	// CreatedAt is when the caller created the signup or the payment. Every later request about it has the same time.
-	// Only a cluster that can forget idempotency keys requires it.
+	// A cluster that can forget idempotency keys requires it.
 	CreatedAt time.Time `json:"created_at"`
 }
 
@@ -50,23 +50,26 @@ type paymentOrder struct {
 	Note string `json:"note"`
 }
 
-// captureOrder needs exactly one of its fields, which the client checks.
+// captureOrder needs exactly one of Amount and CaptureAll, which the client checks.
 type captureOrder struct {
 	datedOrder
 	Amount     *int64 `json:"amount"`
 	CaptureAll bool   `json:"capture_all"`
+	// ExpiresAt is from the first answer to the hold. A restored cluster can require it.
+	ExpiresAt time.Time `json:"expires_at"`
 }
 
 type outcome struct {
 	Applied        bool          `json:"applied"`
 	Reason         client.Reason `json:"reason,omitempty"`
 	FailedLegIndex int           `json:"failed_leg_index,omitempty"`
+	ExpiresAt      time.Time     `json:"expires_at,omitzero"`
 }
 
 func getAccountKey(request *http.Request) string { return accountPrefix + request.PathValue("name") }
 
 func buildOutcome(result client.WriteResult, err error) (outcome, error) {
-	return outcome{result.Applied, result.Reason, result.FailedLegIndex}, err
+	return outcome{result.Applied, result.Reason, result.FailedLegIndex, result.ExpiresAt}, err
 }
 
 func (w *wallet) createAccount(request *http.Request, order signupOrder) (account, error) {
@@ -124,7 +127,7 @@ func (w *wallet) submitPayment(request *http.Request, order paymentOrder) (outco
 func (w *wallet) capturePayment(request *http.Request, order captureOrder) (outcome, error) {
 	capture := client.CaptureRequest{
 		From: getAccountKey(request), IdempotencyKey: getIdempotencyKey(request), FirstSentAt: order.CreatedAt,
-		Amount: order.Amount, CaptureAll: order.CaptureAll,
+		Amount: order.Amount, CaptureAll: order.CaptureAll, ExpiresAt: order.ExpiresAt,
 	}
 	return buildOutcome(w.store.Capture(request.Context(), capture))
 }
