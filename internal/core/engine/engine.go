@@ -215,6 +215,7 @@ func (e *Engine) tick() {
 		e.updateShardLimits()
 	}
 	e.env.CreditResendBudget = e.options.MaxIterationWeight
+	e.env.BaseLatency = e.monitor.EstimateBaseLatency()
 	e.env.Files.Tick()
 	e.env.TickFeed()
 	e.tickShards()

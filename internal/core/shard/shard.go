@@ -61,6 +61,8 @@ type Env struct {
 	// HistoryIndexes serves every reader of the node's history files.
 	HistoryIndexes historyfile.IndexCache
 	FeedBatches    feed.BatchCache
+	// BaseLatency is the lowest recent round trip plus flush of the median peer, or 0.
+	BaseLatency time.Duration
 	// Budget paces the node's background work.
 	Budget admission.CPUBudget
 	// MaxTailBytes and MaxNodeTailBytes are those of engine.Options.

@@ -41,6 +41,7 @@ type nodeAdmission struct {
 	timeoutCount                    int
 	timedOutAt, answeredLateAt      time.Duration
 	minReadLatency, minWriteLatency time.Duration
+	slowQuorum                      slowQuorumDetector
 	// refusedAt is when the queue last refused an operation.
 	refusedAt   atomicDuration
 	retryTokens int
@@ -242,7 +243,8 @@ func (s *Session) noteResult(op *operation, result *command.Result, sentAt, now 
 	a := &s.admission
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if signal != admission.SignalRefusal && a.checkLatency(op, now-sentAt, now) {
+	a.slowQuorum.addResult(signal == admission.SignalNone && now-sentAt > (op.deadline-op.startedAt)/2, now)
+	if signal != admission.SignalRefusal && !a.slowQuorum.isSlow && a.checkLatency(op, now-sentAt, now) {
 		signal = admission.SignalMark
 	}
 	if signal == admission.SignalRefusal && a.window.IsOpen() {
@@ -308,7 +310,8 @@ func (a *nodeAdmission) noteLateResult(result *command.Result, now time.Duration
 		return // a hedge has won
 	}
 	a.timeoutCount--
-	if result.Status.IsDefinite() || isOverloadRefusal(result) {
+	a.slowQuorum.addResult(false, now)
+	if result.Status.IsDefinite() && !a.slowQuorum.isSlow || isOverloadRefusal(result) {
 		a.answeredLateAt = now
 		a.noteSignal(admission.SignalLate, now-admission.Interval, now) // the send time is lost
 	}

@@ -1,0 +1,8 @@
+package mutation
+
+func init() {
+	mutants = append(mutants,
+		mutant{name: "slow_quorum_closes_node_window", file: "router/core/slow_quorum.go", original: "d.slowCount++", testPackage: "router/core", testName: "TestSlowQuorumWithinTheTimeoutIsNoLastingOverload"},
+		mutant{name: "slow_quorum_shrinks_deadline_window", file: "core/engine/engine.go", original: "e.env.BaseLatency = e.monitor.EstimateBaseLatency()", testPackage: "core/engine", testName: "TestSlowNetworkRefusesNoWriteWithAShortTimeout"},
+	)
+}
