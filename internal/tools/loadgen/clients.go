@@ -1,5 +1,7 @@
 package loadgen
 
+import "bunting.example/wqkv/internal/base/x"
+
 import (
 	"context"
 	"math"
@@ -38,9 +40,9 @@ func countLoopStores(config *Config) int {
 		peakFactor = max(peakFactor, surge.Factor)
 	}
 	peakRate := config.Rate * peakFactor / float64(config.GeneratorCount)
-	clientCount := int(math.Ceil(peakRate / ratePerClient))
+	clientCount := int(math.Ceil(peakRate / float64(x.Get("RPC", ratePerClient))))
 	if config.Rate == 0 {
-		clientCount = config.Concurrency / concurrencyPerClient
+		clientCount = config.Concurrency / x.Get("CPC", concurrencyPerClient)
 	}
 	clientCount = min(clientCount, runtime.GOMAXPROCS(0)/coresPerClient)
 	if clientCount < 2 || len(config.ExtraStores) > 0 {
