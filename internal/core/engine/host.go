@@ -6,8 +6,6 @@
 // then Flush. Inputs borrow their slices only for the call.
 package engine
 
-import "bunting.example/wqkv/internal/base/x"
-
 import (
 	"time"
 
@@ -133,7 +131,7 @@ func DefaultOptions() Options {
 		MinLogBytes:            128 << 20,
 		RetainedLogBytes:       2 << 20,
 		RetainedLogBudgetBytes: 256 << 20,
-		MaxIterationWeight:     x.Get("WEIGHT", 1600),
+		MaxIterationWeight:     1600,
 		MaxPaymentSteps:        coordinator.DefaultMaxSteps,
 		ShardsPerTick:          8,
 		LargeWriteBytes:        1 << 10,

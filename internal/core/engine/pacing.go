@@ -1,7 +1,5 @@
 package engine
 
-import "bunting.example/wqkv/internal/base/x"
-
 import "time"
 
 // A frame, a flush or a wake-up costs far more CPU than an operation, so a busy node
@@ -51,7 +49,7 @@ func (e *Engine) ComputePacing(usage CPUUsage) Pacing {
 }
 
 func computeIterationInterval(usedCores float64, cpuCount int) time.Duration {
-	return scaleInterval(xPace, usedCores, min(pacingCores, pacingMachineShare*float64(cpuCount)))
+	return scaleInterval(maxIterationInterval, usedCores, min(pacingCores, pacingMachineShare*float64(cpuCount)))
 }
 
 // computeMachineIntervalLimit returns zero on a large machine or a fast network.
@@ -76,5 +74,3 @@ func scaleInterval(limit time.Duration, usage, threshold float64) time.Duration 
 	share := (usage/threshold - 1) / (fullPacingFactor - 1)
 	return time.Duration(min(max(share, 0), 1) * float64(limit))
 }
-
-var xPace = time.Duration(x.Get("PACE", 200)) * time.Microsecond

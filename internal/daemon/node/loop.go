@@ -1,7 +1,5 @@
 package node
 
-import "bunting.example/wqkv/internal/base/x"
-
 import (
 	"runtime"
 	"time"
@@ -166,68 +164,7 @@ func (l *eventLoop) allocateTicket(target *replyTarget) engine.Ticket {
 	return ticket
 }
 
-var xAsync = x.Get("ASYNC", 0)
-
-type outFrame struct {
-	s    *session
-	to   quorum.NodeID
-	data []byte
-}
-
-type sender struct {
-	filling, spare []outFrame
-	work, done     chan []outFrame
-	poller         *poll.Poller
-}
-
-var xs sender
-
-func (l *eventLoop) queueFrame(s *session, to quorum.NodeID, data []byte) {
-	if len(xs.filling) < cap(xs.filling) {
-		xs.filling = xs.filling[:len(xs.filling)+1]
-	} else {
-		xs.filling = append(xs.filling, outFrame{})
-	}
-	f := &xs.filling[len(xs.filling)-1]
-	f.s, f.to, f.data = s, to, append(f.data[:0], data...)
-}
-
-func (l *eventLoop) handOver() {
-	if len(xs.filling) == 0 {
-		return
-	}
-	if xs.work == nil {
-		xs.work, xs.done = make(chan []outFrame, 64), make(chan []outFrame, 128)
-		xs.poller, _ = poll.New()
-		go func() {
-			for {
-				select {
-				case frames := <-xs.work:
-					for _, f := range frames {
-						if f.s != nil {
-							f.s.sendFrame(f.data)
-						} else {
-							l.node.mesh.Send(f.to, f.data)
-						}
-					}
-					xs.done <- frames[:0]
-				default:
-					xs.poller.Wait(time.Second)
-				}
-			}
-		}()
-	}
-	xs.work <- xs.filling
-	xs.poller.Wake()
-	select {
-	case xs.filling = <-xs.done:
-	default:
-		xs.filling = nil
-	}
-}
-
 func (l *eventLoop) sendResponses() {
-	defer l.handOver()
 	for _, answered := range l.answeredSessions {
 		answered.sendLoopResponses()
 		answered.isAnswered = false
@@ -254,9 +191,7 @@ func (l *eventLoop) Respond(ticket engine.Ticket, result *command.Result) {
 
 // SendFrame implements engine.Host.
 func (l *eventLoop) SendFrame(to quorum.NodeID, frame []byte) {
-	if xAsync > 1 {
-		l.queueFrame(nil, to, frame)
-	} else if l.node.mesh.Send(to, frame) {
+	if l.node.mesh.Send(to, frame) {
 		l.node.traffic.peerSent.addFrames(1, len(frame))
 	} else {
 		l.node.traffic.droppedPeerFrames.Add(1)

@@ -1,7 +1,5 @@
 package loadgen
 
-import "bunting.example/wqkv/internal/base/x"
-
 import (
 	"context"
 	"math"
@@ -40,9 +38,9 @@ func countLoopStores(config *Config) int {
 		peakFactor = max(peakFactor, surge.Factor)
 	}
 	peakRate := config.Rate * peakFactor / float64(config.GeneratorCount)
-	clientCount := int(math.Ceil(peakRate / float64(x.Get("RPC", ratePerClient))))
+	clientCount := int(math.Ceil(peakRate / ratePerClient))
 	if config.Rate == 0 {
-		clientCount = config.Concurrency / x.Get("CPC", concurrencyPerClient)
+		clientCount = config.Concurrency / concurrencyPerClient
 	}
 	clientCount = min(clientCount, runtime.GOMAXPROCS(0)/coresPerClient)
 	if clientCount < 2 || len(config.ExtraStores) > 0 {
