@@ -32,7 +32,7 @@ var allocateBallast = sync.OnceValue(func() []byte { return make([]byte, ballast
 const residentHeapBytes = 64 << 20
 
 // makeHeapResident leaves free pages that need no fault. A page fault in a VM takes longer than an operation, so a
-// loop that allocates its operations on new pages falls behind, and then needs more: see journal/late-generator.md.
+// loop that allocates its operations on new pages falls behind, and then needs more: see journal/saturation-after-admission.md.
 func makeHeapResident() {
 	pages := make([]byte, residentHeapBytes)
 	for offset := 0; offset < len(pages); offset += os.Getpagesize() {
