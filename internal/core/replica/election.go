@@ -71,7 +71,9 @@ type ballot struct {
 	hasRival bool
 	// hasPrecedingRival is true once this replica has granted the pre-vote of a member that may skip the late ones instead.
 	hasPrecedingRival bool
-	change            requestedChange
+	// reserveDeadline ends the wait for the pre-votes of reserves. It is 0 until the late ones could be skipped, and a retry keeps it.
+	reserveDeadline time.Duration
+	change          requestedChange
 	// isEarly is true while the candidate asks for the votes of earlyTerm, which it has not entered. It cannot win meanwhile.
 	isEarly   bool
 	earlyTerm uint64
@@ -158,6 +160,9 @@ func (r *Replica) startPreVote() {
 	next := ballot{hasPrecedingRival: r.env.Now < r.election.rivalUntil}
 	if r.role == preCandidate {
 		next.firstRPCID = r.election.ballot.firstRPCID
+		if !r.election.ballot.hasPrecedingRival {
+			next.reserveDeadline = r.election.ballot.reserveDeadline
+		}
 	}
 	r.becomePreCandidate()
 	r.election.yielded = false
@@ -293,7 +298,9 @@ func (r *Replica) countVotes() {
 	switch {
 	case r.maySkipLatePreVotes():
 		change, mustWait := r.planRequestedChange()
-		waitDeadline := r.election.firstAttemptAt + shardpolicy.MaxReserveLatency
+		// Each attempt needs the reserve's pre-vote again, so the time in which a rival held this replica back must not count.
+		waitDeadline := cmp.Or(r.election.ballot.reserveDeadline, r.env.Now+shardpolicy.MaxReserveLatency)
+		r.election.ballot.reserveDeadline = waitDeadline
 		if !mustWait || r.env.Now >= waitDeadline {
 			r.startEarlyBallot(change)
 		} else {
