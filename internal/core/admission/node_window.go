@@ -65,6 +65,15 @@ func (w *NodeWindow) IsOpen() bool { return w.size == 0 }
 // Open removes the limit, until the next congested round.
 func (w *NodeWindow) Open() { w.size = 0 }
 
+// Close limits an open window to the requests in flight. It counts as a congested round.
+func (w *NodeWindow) Close(now time.Duration) {
+	w.congestedAt = now
+	if w.IsOpen() {
+		w.usedSize = w.permitCount
+		w.size = max(w.permitCount, minWindowSize)
+	}
+}
+
 // Double widens a window whose node has given no recent sign of its load.
 // It does so at most once per silence, which is the time without a result.
 func (w *NodeWindow) Double(silence, now time.Duration) {

@@ -56,8 +56,12 @@ func (p *partition) sendCopy(op *operation, conn *Connection, role attemptRole, 
 
 // noteAnsweredCopy refunds a copy twice, so that the budgets follow a failover of many shards, or relays of all writes.
 func (r *Core) noteAnsweredCopy(op *operation, answered *attempt, isUseful bool, now time.Duration) {
-	if answered.role != rolePrimary && (isUseful || now-answered.sentAt <= maxHarmlessCopyDelay) {
+	isHarmless := now-answered.sentAt <= maxHarmlessCopyDelay
+	if answered.role != rolePrimary && (isUseful || isHarmless) {
 		r.copies.addBytes(2*op.getCopyBytes(), now)
+	}
+	if answered.role == roleDiscovery && (isUseful || now-answered.sentAt <= slowLatencyMargin || isHarmless && op.isLeaderSilentAlone(now)) {
+		r.discoveries.addCopies(1, now)
 	}
 	if answered.role != rolePrimary && isUseful {
 		r.extraMessages.addMessages(2, now)

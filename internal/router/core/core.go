@@ -69,6 +69,7 @@ type Core struct {
 	monitor                 connectionMonitor
 	areMostNodesSilent      atomic.Bool
 	starvation              starvationMeter
+	surge                   surgeMeter
 	baseline                atomicDuration // read latency of the faster nodes
 	writeMargin, pingMargin silenceMargin
 	nodeReadRate            atomic.Int64 // reads per second and connection
@@ -77,6 +78,7 @@ type Core struct {
 	nextProbeAt atomicDuration
 
 	copies        copyBudget
+	discoveries   sharedDiscoveryBudget
 	extraMessages messageBudget
 	unknownIDs    requestIDSet
 }
@@ -110,6 +112,8 @@ func (r *Core) runTick(now time.Duration) time.Duration {
 		operationCount += submitted.operationCount
 	}
 	r.extraMessages.addOperations(operationCount, now)
+	r.surge.noteTick(operationCount, now)
+	r.discoveries.setOperationRate(r.surge.getUsualRate())
 	if rate, isComplete := r.monitor.reads.takeRate(now); isComplete {
 		r.nodeReadRate.Store(rate / int64(max(len(r.monitor.connections), minNodeCount)))
 	}

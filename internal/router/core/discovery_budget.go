@@ -3,11 +3,12 @@ package core
 // At the onset of an overload every write is overdue before the first mark arrives, and a copy of each would double the load.
 // So the copies of writes whose leader still sends frames share a small budget for that node. A change of leader refills it.
 // Below the load at which nodes mark, the copies can keep the writes overdue. So a needless copy also delays the next ones.
+//
+// Busy nodes are also silent in turn, and the budgets per node of hundreds of routers add up to more than their writes.
+// So until a leader is unresponsive, its copies need the router's own budget too, which follows the usual rate of calls.
+// A copy is refunded if it was useful, or if its quick answer shows that the cluster is not busy.
 
-import (
-	"math/bits"
-	"time"
-)
+import "time"
 
 const (
 	maxSpeculativeDiscoveries    = 4
@@ -17,6 +18,10 @@ const (
 	// A leader that has answered a copied write itself gets twice that write's time, up to maxLearnedDelay, for learnedDelayLifetime.
 	maxLearnedDelay      = 300 * time.Millisecond
 	learnedDelayLifetime = 2 * time.Second
+	// A router may send minDiscoveriesPerSecond, and one per operationsPerDiscovery. It saves those of maxDiscoveryCredit.
+	minDiscoveriesPerSecond = 3
+	operationsPerDiscovery  = 10
+	maxDiscoveryCredit      = 400 * time.Millisecond
 )
 
 // discoveryBudget belongs to a leader. Updates race benignly: a lost one is one more copy.
@@ -30,7 +35,11 @@ func (b *discoveryBudget) allowsCopy(age, now time.Duration) bool {
 	if age < b.getLearnedDelay(now) {
 		return false
 	}
-	return b.fullAt.Load()-now <= (maxSpeculativeDiscoveries-1)*speculativeDiscoveryInterval || now-b.refilledAt.Load() < discoveryRefillDuration
+	return b.fullAt.Load()-now <= (maxSpeculativeDiscoveries-1)*speculativeDiscoveryInterval || b.isRefilled(now)
+}
+
+func (b *discoveryBudget) isRefilled(now time.Duration) bool {
+	return now-b.refilledAt.Load() < discoveryRefillDuration
 }
 
 func (b *discoveryBudget) takeToken(now time.Duration) {
@@ -55,11 +64,39 @@ func (b *discoveryBudget) noteNeedlessCopy(latency, now time.Duration) {
 	b.learnedAt.Store(now)
 }
 
-// isCopySpeculative reports that leader has an attempt of op and is not silent, or that an earlier copy is unanswered too
-// while most nodes are silent. A fault silences a few nodes, and an overload all of them.
-func (op *operation) isCopySpeculative(leader *Connection, now time.Duration) bool {
-	isRepeated := bits.OnesCount8(op.attemptMask) > 1
-	return op.findAttempt(leader) >= 0 && (!leader.isSilent(now) || isRepeated && leader.session.core.areMostNodesSilent.Load())
+// sharedDiscoveryBudget belongs to a router.
+type sharedDiscoveryBudget struct {
+	tokenBucket
+	interval atomicDuration
+}
+
+func (b *sharedDiscoveryBudget) setOperationRate(operationsPerSecond float64) {
+	b.interval.Store(time.Duration(float64(time.Second) / (minDiscoveriesPerSecond + operationsPerSecond/operationsPerDiscovery)))
+}
+
+func (b *sharedDiscoveryBudget) allowsCopy(now time.Duration) bool {
+	return b.getDeficit(now) <= maxDiscoveryCredit
+}
+
+func (b *sharedDiscoveryBudget) addCopies(deltaCount int, now time.Duration) {
+	b.addTokens(time.Duration(deltaCount)*b.interval.Load(), now)
+}
+
+// mayLeaderBeBusy reports that load can explain why op is overdue. leader is its connection, or nil.
+func (op *operation) mayLeaderBeBusy(leader *Connection, now time.Duration) bool {
+	switch {
+	case leader == nil || leader.session.discoveries.isRefilled(now):
+		return false
+	case leader.getHealth() == unresponsive:
+		return leader.mayBeDelayedBySurge()
+	}
+	return op.findAttempt(leader) >= 0
+}
+
+// isLeaderSilentAlone reports a sign of a fault that concerns only the leader of op.
+func (op *operation) isLeaderSilentAlone(now time.Duration) bool {
+	leader := op.route.leader.conn.Load()
+	return leader != nil && leader.isSilent(now) && !leader.session.core.areMostNodesSilent.Load()
 }
 
 func (c *Connection) isSilent(now time.Duration) bool { return c.getSilence(now) > c.getPingDelay() }

@@ -46,6 +46,7 @@ func (m *connectionMonitor) checkConnections(r *Core, now time.Duration) (isBack
 		conn.updateHealth(now, silence, r.baseline.Load())
 		if conn.isSilent(now) {
 			silentCount++
+			conn.limitSurge(now)
 		}
 		conn.session.startQueuedOperations(now)
 		isBacklogged = isBacklogged || conn.session.admission.isBacklogged.Load()

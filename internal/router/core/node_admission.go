@@ -35,6 +35,8 @@ type nodeAdmission struct {
 	laneQueuedCount atomic.Int64
 	// congestedAt and markedLatency mirror the window's.
 	congestedAt, markedLatency atomicDuration
+	// awaitedSince is the time of the latest result, or since which permits are in use.
+	awaitedSince time.Duration
 	// acceptsAllUntil follows the return of a burst that the node has refused in part, before its throughput is known.
 	acceptsAllUntil time.Duration
 	// timeoutCount attempts have outlived their callers, the latest at timedOutAt, and are still unanswered.
@@ -89,7 +91,7 @@ func (s *Session) hasPermit(now time.Duration) bool {
 	isStale := now-a.window.GetCongestedAt() > a.getLifetime()
 	switch {
 	// The operations of a failed leader must look for its successor.
-	case conn == nil, !a.isOverloaded(now) && (isStale || conn.getHealth() == unresponsive):
+	case conn == nil, !a.isOverloaded(now) && (isStale || conn.getHealth() == unresponsive && !conn.mayBeDelayedBySurge()):
 		a.window.Open()
 	// An overloaded node is often silent too, and an open window would let the whole excess through.
 	case isStale:
@@ -171,7 +173,7 @@ func (p *partition) acquireNodePermit(op *operation, now time.Duration) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.queue.IsEmpty() && op.node.hasPermit(now) {
-		a.window.AcquirePermit()
+		a.acquirePermit(now)
 		op.permitExpiresAt = max(op.permitExpiresAt, now+a.getLifetime())
 		return true
 	}
@@ -228,6 +230,14 @@ func (op *operation) releaseNodePermit() {
 	op.nodePermit = nodePermit{}
 }
 
+// acquirePermit requires the mutex.
+func (a *nodeAdmission) acquirePermit(now time.Duration) {
+	if a.window.CountPermits() == 0 {
+		a.awaitedSince = now
+	}
+	a.window.AcquirePermit()
+}
+
 func (a *nodeAdmission) releasePermit() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -280,6 +290,7 @@ func (a *nodeAdmission) checkLatency(op *operation, latency, now time.Duration) 
 // noteSignal requires the mutex.
 func (a *nodeAdmission) noteSignal(signal admission.Signal, sentAt, now time.Duration) {
 	a.window.NoteResult(signal, sentAt, now)
+	a.awaitedSince = now
 	if a.window.GetCongestedAt() != a.congestedAt.Load() {
 		a.congestedAt.Store(a.window.GetCongestedAt())
 	}
@@ -352,7 +363,7 @@ func (s *Session) popOperation(now time.Duration) (id attemptID, isCongested, ok
 		return 0, false, false
 	}
 	id, isCongested = a.queue.Pop(now)
-	a.window.AcquirePermit()
+	a.acquirePermit(now)
 	a.isBacklogged.Store(!a.queue.IsEmpty())
 	return id, isCongested, true
 }

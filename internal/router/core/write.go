@@ -77,8 +77,12 @@ func (p *partition) advanceReplicaAttempts(op *operation, now time.Duration) tim
 	if now < shardRoute.nextDiscoveryAt {
 		return max(op.getPollTime(now), min(shardRoute.nextDiscoveryAt, now+minDiscoveryInterval))
 	}
-	isSpeculative := isReachable && op.isCopySpeculative(conn, now)
+	isSpeculative := isReachable && op.findAttempt(conn) >= 0 && !conn.isSilent(now)
 	if !p.canDiscover(op, now) || isSpeculative && !leader.discoveries.allowsCopy(now-op.lastSentAt, now) {
+		return op.getPollTime(now)
+	}
+	mayBeBusy := op.mayLeaderBeBusy(conn, now)
+	if mayBeBusy && !p.core.discoveries.allowsCopy(now) {
 		return op.getPollTime(now)
 	}
 	target := op.selectSuccessor(now)
@@ -86,6 +90,9 @@ func (p *partition) advanceReplicaAttempts(op *operation, now time.Duration) tim
 		target = op.selectReplica(now, false)
 	}
 	if target != nil && p.sendCopy(op, target, roleDiscovery, now) {
+		if mayBeBusy {
+			p.core.discoveries.addCopies(-1, now)
+		}
 		if isSpeculative {
 			op.hasSpeculativeCopy = true
 			leader.discoveries.takeToken(now)
