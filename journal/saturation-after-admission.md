@@ -16,7 +16,7 @@ Each table is from one machine. Runs of one build differ by 5%, and a machine's 
 | 750,000/s: write p99, ms | 14.0, 13.9, 14.2 | **22.0, 27.4, 23.2** |
 | Keyed transfers, 8,192 in flight: thousand/s | 202, 234, 243 | 228, 240, 236 |
 
-**Wrong guess:** that a burst at the start closed a node's window. Counters in the client showed no mark and no queued operation in 15 runs. The old generator against the new nodes had the old p99.
+**Wrong guess:** that a burst at the start closed a node's window. In none of 15 runs did the clients count over 100 marks or queued operations. The old generator against the new nodes had the old p99.
 
 Nearly all slow operations had been sent late, most of them in the first 200 ms. In its first 50 ms the generator took over 5,000 page faults, since its ballast puts each new operation on an unused page, and it fell 15 to 25 ms behind.
 A client's loop has little time to spare at 150,000 operations/s, so the 0.2 to 0.3 µs that the admission added probably lengthened that recovery.
@@ -59,7 +59,7 @@ No run at 750,000/s, with 16,384 in flight or of transfers had a failure.
 ## Why more operations in flight lower the rate
 
 An iteration starts at most `MaxIterationWeight`, about 1,000 of these operations. So batches stop growing at about 16,384 in flight, and the rest only adds a queue and larger working sets.
-With 49,152 the wait reaches `TargetDelay`. Then 5 to 9% of the results are marked, a fifth of the operations wait in a shard's lane, and the client takes 7 to 8 µs instead of 4.5.
+With 49,152 the wait reaches `TargetDelay`. Then 4 to 9% of the results are marked, a fifth of the operations wait in a shard's lane, and the client takes 7 to 8 µs instead of 4.5.
 
 With three times the weight and 12 clients, that load completed **1.88, 1.94, 1.82 million/s instead of 1.46, 1.65, 1.42**. Twice the weight gave about 3% with 16,384 in flight.
 It is not kept. The limit bounds how long a full node leaves its peers unanswered, and the [limit cases](limit-cases.md) were all measured with it. A limit that grows only while iterations take a few milliseconds is the next thing to try.
