@@ -87,6 +87,9 @@ func (p *WritePacer) AddSmallWriteLatency(latency, now time.Duration) {
 	}
 }
 
+// NoteLongWait reports a large write that has waited for so long that later ones would be refused. That is worse than the delay of small writes.
+func (p *WritePacer) NoteLongWait() { p.doublingCount = max(p.doublingCount, initialDoublingCount) }
+
 // GetStartTime returns when the next large write may start.
 func (p *WritePacer) GetStartTime() time.Duration { return p.nextStartAt }
 

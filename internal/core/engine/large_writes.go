@@ -19,6 +19,8 @@ const (
 	minLargeQueueWeight = 32 << 10
 	// A queued write is refused once less than 1/minRemainingTimeDivisor of its caller's time is left, so that it does not end as unknown.
 	minRemainingTimeDivisor = 4
+	// One that has waited for 1/longWaitDivisor of that time raises the rate, which leaves a margin before the refusals.
+	longWaitDivisor = 3
 	// A small write that takes over maxTimedWriteDuration waits for something else than large writes, such as a stalled shard.
 	maxTimedWriteDuration = 200 * time.Millisecond
 )
@@ -105,6 +107,9 @@ func (e *Engine) startLargeWrites() {
 	large, now := &e.largeWrites, e.now.Monotonic
 	for startedWeight := 0; !large.queue.IsEmpty() && startedWeight < e.options.MaxIterationWeight && large.getStartTime(now) <= now; {
 		queued, _ := large.queue.Pop(now)
+		if queued.hasWaitedLong(now) {
+			large.pacer.NoteLongWait()
+		}
 		if queued.Deadline != 0 && queued.Deadline-now < (queued.Deadline-queued.queuedAt)/minRemainingTimeDivisor {
 			e.refuseForOverload(queued.Ticket)
 			continue
@@ -112,6 +117,10 @@ func (e *Engine) startLargeWrites() {
 		startedWeight += queued.weight
 		e.startLargeWrite(queued.Request)
 	}
+}
+
+func (r *queuedRequest) hasWaitedLong(now time.Duration) bool {
+	return r.Deadline != 0 && now-r.queuedAt > (r.Deadline-r.queuedAt)/longWaitDivisor
 }
 
 // limitToLargeWriteStart returns deadline, or the earlier time at which a queued write may start.

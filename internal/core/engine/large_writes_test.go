@@ -126,3 +126,17 @@ func TestQueuedLargeWriteIsRefusedBeforeItsDeadline(t *testing.T) {
 		t.Fatalf("the last write has the result %+v, expected a refusal by now", last.Result)
 	}
 }
+
+// K436: delays of small writes kept the rate at 1 MiB/s, although large writes were being refused.
+func TestLongWaitOfLargeWritesRaisesTheirRate(t *testing.T) {
+	const writeCount = 75
+	c := startLargeWriteCluster(t)
+	c.countLargeWritesBesideSmallOnes(nil, 0)
+	c.timeout = 4 * time.Second
+	writes := c.submitLargePuts(1, writeCount)
+	c.timeout = 0
+	count := c.countLargeWritesBesideSmallOnes(writes, 40*time.Millisecond)
+	if count != writeCount {
+		t.Errorf("%d large writes finished, expected all %d", count, writeCount)
+	}
+}
