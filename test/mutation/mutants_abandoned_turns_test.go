@@ -24,5 +24,17 @@ func init() {
 		name: "burst_of_updates_counts_as_overload", file: "../client/update_backlog.go",
 		original: "minGrowthCount = 2", replacement: "minGrowthCount = 1",
 		testPackage: "../client", testName: "TestOnlyALastingBacklogShortensTheWaitOfUpdates",
+	}, mutant{
+		name: "closed_loop_of_updates_stays_an_overload", file: "../client/update_backlog.go",
+		original: "b.callCountAfterProbes > b.callCountBeforeProbes*3/4", replacement: "false",
+		testPackage: "../client", testName: "TestPoolOfUpdateCallersThatStartsGraduallyIsServed",
+	}, mutant{
+		name: "overloaded_update_ignores_long_timeout", file: "../client/update_backlog.go",
+		original: "max(minDrainTime, u.getTimeout()/drainTimeDivisor)", replacement: "minDrainTime",
+		testPackage: "../client", testName: "TestPoolOfUpdateCallersThatStartsGraduallyIsServed",
+	}, mutant{
+		name: "update_probe_keeps_the_wait", file: "../client/update_backlog.go",
+		original:    "drainTime /= 2",
+		testPackage: "../client", testName: "TestOpenLoopOfUpdatesStaysAnOverload",
 	})
 }
