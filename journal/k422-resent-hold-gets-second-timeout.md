@@ -72,3 +72,13 @@ It covered snapshots, `--salvage`, `--no-snapshot`, a backup of cc1d362a, two re
 | The wallet example neither returned nor accepted `expires_at`, so a restored cluster refused every capture of its holds without `created_at` | It passes the field both ways | `TestWalletPassesExpiresAtFromHoldToCapture` |
 | For a backup that is no snapshot, the note of `restore` promised one `hold_timeout` before the refusals, which start at once | The note says so | `TestNoteSaysWhenCapturesNeedExpiresAt` |
 | Version 5 answered the field with "capture requires protocol version 6" | The message names the field | `TestVersion5RefusesExpiryOfCaptureByName` |
+
+### A target below version 6
+
+The review's last case was a restore into new nodes of cc1d362a, into mixed nodes, or into nodes with `max-protocol-version = 5`. Version 5 can store neither the backup's time nor the bound of a hold.
+`restore` now refuses such a cluster before it changes a shard, and names the cause and the remedy.
+
+A refusal without exception was rejected: the way back after a raise is a restore into the old release, whose own command cannot load [every backup](k313-restore-of-the-most-shards.md). That takes `--accept-older-protocol`, and has the old release's bug.
+The nodes refuse the `restore` of cc1d362a at version 6. At version 5 they accept it, as they must until the raise.
+
+**Tests.** `TestRestoreRefusesClusterBelowVersion6`, with a mutant, and `TestRestoreIntoReleasedClusterNeedsItsFlag`.

@@ -72,3 +72,18 @@ func TestReleasedRestoreIsRefusedAtVersion6(t *testing.T) {
 	requireNoError(t, restored.runCommand("restore", directory))
 	requireNoError(t, checkBalance(t.Context(), restored.openClient(), "payer", 100))
 }
+
+func TestRestoreIntoReleasedClusterNeedsItsFlag(t *testing.T) {
+	old := startReleasedCluster(t, 5, 5)
+	requireNoError(t, old.runCommand("add", "payer", "100", "--create"))
+	directory := filepath.Join(old.directory, "backup")
+	requireNoError(t, old.runCommand("backup", directory))
+
+	restored := old.startRestoreTarget(old.Nodes...)
+	output, exitCode := restored.runBinary("restore", directory, "--endpoints", restored.Endpoints[0])
+	if exitCode == 0 || !strings.Contains(output, "--accept-older-protocol") {
+		t.Fatalf("the restore exited with %d and printed %q, expected a refusal that names the flag", exitCode, output)
+	}
+	requireNoError(t, restored.runCommand("restore", directory, "--accept-older-protocol"))
+	requireNoError(t, checkBalance(t.Context(), restored.openClient(), "payer", 100))
+}
