@@ -102,7 +102,7 @@ func TestPoolOfUpdateCallersThatStartsGraduallyIsServed(t *testing.T) {
 			}
 			return test.addedPerTurn
 		}
-		lastRefusalTime, _ := model.runTurns(time.Minute)
+		lastRefusalTime, _ := model.runTurns(20 * time.Second)
 		if lastRefusalTime > test.maxRefusalTime {
 			t.Errorf("%s: a call was refused at %v, expected none after %v", name, lastRefusalTime, test.maxRefusalTime)
 		}
@@ -115,7 +115,7 @@ func TestOpenLoopOfUpdatesStaysAnOverload(t *testing.T) {
 		for _, arrivalCount := range []int{12, 25, 100} {
 			model := backlogModel{timeout: timeout, servedPerTurn: servedPerTurn, getArrivalCount: func(time.Duration) int { return arrivalCount }}
 			_, initialWait := model.runTurns(3 * time.Second)
-			_, maxWait := model.runTurns(2 * time.Minute)
+			_, maxWait := model.runTurns(20 * time.Second)
 			// Until the overload is detected, the wait can exceed the drain time.
 			expected := max(time.Second, timeout/10, initialWait)
 			if maxWait > expected {

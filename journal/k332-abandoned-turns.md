@@ -20,7 +20,7 @@ One waiter per connection and key: `bench --turns` has many. So a client of cc1d
 The calls of an overloaded key used to wait until their timeout, and the oldest ran first, too late for their write.
 
 - A call that waits behind others is refused when a third of its timeout remains, at most 500 ms. A burst is therefore served for as long as its deadlines allow.
-- A backlog that has grown in two intervals of 600 ms, or stayed at that limit, is an overload. A call then waits half of its timeout, at most 1 s, which bounds the recovery. A closed loop does not grow.
+- A backlog that has grown in two intervals of 600 ms, or stayed at that limit, is an overload. A call then waits half of its timeout, at most 1 s, which bounds the recovery. A closed loop grows only [while its callers start](#a-pool-that-starts-gradually).
 - A turn's functions run for half as long with each 125 ms that the turn was awaited, down to 4 ms. Otherwise 256 clients with turns of 64 ms would have rounds of 16 s.
 
 Open loops for 6 s, with functions that spin, on seven CPUs that five nodes share with the clients; one run each, before the rule for a backlog at its limit. 100% is a key that runs functions all the time and has no round trip, which no client reaches.
@@ -46,3 +46,30 @@ Asked for 960,000/s, the generator used all of its four CPUs and offered under 2
 
 **Tests.** `TestWaitingUpdateIsRefusedAndALaterOneUsesItsTurn`, `TestTurnWithoutACallerIsEnded`, `TestOnlyALastingBacklogShortensTheWaitOfUpdates`, `TestUpdateInAnUnresolvedWriteIsNotRefused`,
 `TestCallerPastItsDeadlineGetsNoTurn` and `TestCallerOfAClosedConnectionGetsNoTurn`, each with a mutant.
+
+## A pool that starts gradually
+
+**Found** by an independent model-run test of this fix. 1,500 callers with a function of 1 ms and a timeout of 30 s started over 3 s. 4,665 of 12,929 calls were refused, although each could be served within 2 s.
+
+**Cause.** The start counted as an overload, which ended only at an empty backlog. A closed loop never has one, and the limit of 1 s ignored the timeout.
+
+**Fix.** While the pool starts, it cannot be told from an open loop, so there are two parts.
+
+- Above a timeout of 10 s, the limit is a tenth of the timeout. That pool then has no refusal, and neither has a batch of 5,100 calls in 3 s with 60 s, which had 1,811.
+- A backlog at that limit is probed: the limit is halved for 600 ms. An open loop's backlog halves too. If over 3/4 remains, summed over at least 128 calls, the overload ends.
+  With a timeout of 5 s, the pool had 1,280 refusals in a run of 6 s, and 1,254 in one of 15 s.
+
+**Rejected on paper.** The timeout alone: a recovery within 2 s at a timeout of 10 s needs a limit that is too short for such a pool. A probe that doubles the limit: if an open loop ends meanwhile, its backlog looks constant, and drains for many seconds.
+
+Open loops for 10 s with a timeout of 10 s, on a busy host, one run each. No call timed out.
+
+| Clients | Calls/s | Function | Successes before | After | Last call ended after the load, before | After |
+|---|---|---|---|---|---|---|
+| 1 | 2,500 | 1 ms | 8,426 | 8,068 | 1.0 s | 0.8 s |
+| 16 | 9,000 | 1 ms | 7,908 | 7,554 | 1.0 s | 0.9 s |
+| 256 | 9,000 | 1 ms | 6,634 | 6,568 | 1.1 s | 1.1 s |
+| 256 | 2,000 | 5 ms | 1,721 | 1,717 | 1.3 s | 1.0 s |
+
+**Cost.** After an overload, calls with a timeout above 10 s drain for a tenth of it. A pool whose refused callers back off for about as long as the limit still looks like an open loop. Timeouts below 2 s have no probe, since half of the timeout is their limit.
+
+**Tests.** `TestPoolOfUpdateCallersThatStartsGraduallyIsServed` and `TestOpenLoopOfUpdatesStaysAnOverload`, with three mutants.
