@@ -46,5 +46,8 @@ func (b *messageBudget) spendMessage(isRepeated bool, now time.Duration) {
 // canDiscover reports whether op may ask another replica for the leader. Without budget, each attempt doubles its age.
 // Relays and detours only spend the budget: they follow evidence of a fault, and few are in flight per operation.
 func (p *partition) canDiscover(op *operation, now time.Duration) bool {
+	if op.isCopyDeferred(now) {
+		return false
+	}
 	return now-op.lastSentAt >= max(op.lastSentAt-op.startedAt, minUnbudgetedDelay) || p.core.extraMessages.hasMessages(op.sendCount > 1, now)
 }

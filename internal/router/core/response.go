@@ -67,6 +67,9 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 	hasNewLeader := r.applyHints(op, &answered, result, now)
 	if hasNewLeader {
 		previousLeader.discoveries.refill(now)
+		previousLeader.needlessCopiesUntil.Store(0)
+	} else {
+		op.noteConfirmedLeader(&answered, result, now)
 	}
 	if !op.isRead && result.Status == command.StatusRedirect && result.Leader == shardRoute.leader.id {
 		shardRoute.leaderConfirmedBy = conn.session

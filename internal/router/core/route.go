@@ -235,6 +235,9 @@ func (op *operation) selectReplica(now time.Duration, requireHealthy bool) *Conn
 // The hedges of other reads are few, and keep those connections open.
 func (op *operation) skipsWeakMembers(now time.Duration) bool {
 	shardRoute := op.route
+	if !op.isRead && shardRoute.getFanIn() > 1 && now-op.startedAt < weakMemberDelay && shardRoute.hasResponsiveStrongFollower(now) {
+		return true
+	}
 	if op.isRead && !shardRoute.isHot || now-op.startedAt >= fallbackDelay {
 		return false
 	}

@@ -28,6 +28,8 @@ type Session struct {
 	relayPath        relayPath
 	discoveries      discoveryBudget
 	admission        nodeAdmission
+	// needlessCopiesUntil is when time will have refunded the copies that only confirmed this node as the leader.
+	needlessCopiesUntil atomicDuration
 }
 
 // GetSession returns the session of the node id, which it creates if necessary.

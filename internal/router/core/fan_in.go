@@ -1,0 +1,75 @@
+package core
+
+// A larger cluster has more routers, and its cells are no larger. So the copies that each router may send for a stalled
+// shard add up to several times the cell's writes, and saturate the members that its quorum needs. These limits therefore
+// tighten with the number of nodes, and none applies to a small cluster. journal/k437-copies-in-large-clusters.md has the measurements.
+
+import (
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+)
+
+const (
+	// The other limits on copies suit the routers of up to twice nodesPerFanIn nodes.
+	nodesPerFanIn = 15
+	maxFanIn      = 20
+	// A copy is repeated after the age of its write times (fanIn-1)/repeatDelayDivisor, at most maxRepeatDelay.
+	repeatDelayDivisor = 10
+	maxRepeatDelay     = time.Second
+	// A leader that sends frames may be confirmed maxNeedlessCopies times at once, and then once per fanIn-1 times needlessCopyInterval.
+	maxNeedlessCopies    = 2
+	needlessCopyInterval = 50 * time.Millisecond
+	// weakMemberDelay replaces fallbackDelay for writes while a strong follower responds. It exceeds an election on a slow quorum.
+	weakMemberDelay = 1500 * time.Millisecond
+)
+
+// getFanIn estimates the routers that use the shard, as a multiple of those of a small cluster.
+func (r *route) getFanIn() int { return min(max(len(r.clusterMap.Nodes)/nodesPerFanIn, 1), maxFanIn) }
+
+func (r *route) getNeedlessCopyInterval() time.Duration {
+	return time.Duration(r.getFanIn()-1) * needlessCopyInterval
+}
+
+// isCopyDeferred reports that op must not yet ask another replica for the leader.
+func (op *operation) isCopyDeferred(now time.Duration) bool {
+	shardRoute := op.route
+	fanIn := shardRoute.getFanIn()
+	if fanIn == 1 {
+		return false
+	}
+	followsHint := shardRoute.nextDiscoveryAt == 0 && op.sendCount < maxEagerDiscoveries
+	repeatDelay := min((op.lastSentAt-op.startedAt)*time.Duration(fanIn-1)/repeatDelayDivisor, maxRepeatDelay)
+	if op.sendCount > 1 && !followsHint && now-op.lastSentAt < repeatDelay {
+		return true
+	}
+	leader := shardRoute.leader.conn.Load()
+	if leader == nil || op.findAttempt(leader) < 0 || leader.isSilent(now) {
+		return false
+	}
+	return shardRoute.leader.needlessCopiesUntil.Load()-now > (maxNeedlessCopies-1)*shardRoute.getNeedlessCopyInterval()
+}
+
+// noteConfirmedLeader charges the leader of op for a copy that has only named it again. Updates race benignly.
+func (op *operation) noteConfirmedLeader(answered *attempt, result *command.Result, now time.Duration) {
+	leader := op.route.leader
+	if answered.role != roleDiscovery || !op.hasSpeculativeCopy || result.Status != command.StatusRedirect || result.Leader != leader.id {
+		return
+	}
+	interval := op.route.getNeedlessCopyInterval()
+	leader.needlessCopiesUntil.Store(min(max(leader.needlessCopiesUntil.Load(), now)+interval, now+maxNeedlessCopies*interval))
+}
+
+// hasResponsiveStrongFollower reports that a strong member other than the leader can answer a copy before fallbackDelay.
+func (r *route) hasResponsiveStrongFollower(now time.Duration) bool {
+	for index, member := range r.candidates[:r.memberCount] {
+		if member == r.leader || r.isWeakMember(index) || now < r.skippedUntil[member] {
+			continue
+		}
+		conn := member.conn.Load()
+		if conn != nil && conn.getHealth() != unresponsive && conn.estimateDelay(now) < fallbackDelay {
+			return true
+		}
+	}
+	return false
+}

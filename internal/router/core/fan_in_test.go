@@ -1,0 +1,114 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
+)
+
+// stalledShard is testShard in a large cluster. Its leader answers no write, and its three last members are weak.
+type stalledShard struct {
+	*largeCluster
+	members []quorum.NodeID
+	// namedLeader is in the redirects of the strong followers. actualLeader executes writes, unless it is 0.
+	namedLeader, actualLeader quorum.NodeID
+	copyCount, weakCopyCount  int
+	successCount              int
+	areCopiesUnanswered       bool
+}
+
+func newStalledShard(t *testing.T, isLeaderSilent bool) *stalledShard {
+	s := &stalledShard{largeCluster: newLargeCluster(t)}
+	s.members = s.clusterMap.Shards[testShard].Members
+	s.namedLeader = s.members[0]
+	for index, id := range s.members {
+		isWeak := index >= len(s.members)-3
+		s.clusterMap.FindNode(id).Capacity = 7
+		if isWeak {
+			s.clusterMap.FindNode(id).Capacity = 1
+		}
+		link := s.core.GetSession(id).conn.Load().link.(*fakeLink)
+		link.drawLatency = nil
+		link.latency = time.Millisecond
+		link.answer = func(request *command.SessionRequest) *command.Result {
+			switch {
+			case id == s.actualLeader:
+				return &command.Result{Leader: id}
+			case index == 0 || request.Flags&command.SessionRelay != 0 || request.ID == BuildProbeID(testShard):
+				return nil
+			case isWeak:
+				s.weakCopyCount++
+			}
+			s.copyCount++
+			if s.areCopiesUnanswered {
+				return nil
+			}
+			return &command.Result{Status: command.StatusRedirect, Leader: s.namedLeader}
+		}
+	}
+	s.runFor(100 * time.Millisecond)
+	if isLeaderSilent {
+		s.core.GetSession(s.members[0]).conn.Load().link.(*fakeLink).latency = time.Minute
+	}
+	return s
+}
+
+func (s *stalledShard) submitWrite() {
+	s.core.Submit(testShard, buildRequest(command.Add), Options{Timeout: s.timeout}, s.now, func(result *command.Result) {
+		if result.Status == command.StatusOK {
+			s.successCount++
+		}
+	})
+}
+
+func TestStalledWriteOfLargeClusterBacksOffItsCopies(t *testing.T) {
+	s := newStalledShard(t, true)
+	s.submitWrite()
+	s.runFor(time.Second)
+	if s.copyCount < 2 || s.copyCount > 6 {
+		t.Errorf("the write had %d copies; expected 2 to 6", s.copyCount)
+	}
+	s.namedLeader, s.actualLeader = s.members[1], s.members[1]
+	s.runFor(maxRepeatDelay + 50*time.Millisecond)
+	if s.successCount != 1 {
+		t.Errorf("the write has not found the new leader within %v", maxRepeatDelay)
+	}
+}
+
+func TestStalledWriteOfLargeClusterSkipsWeakMembers(t *testing.T) {
+	s := newStalledShard(t, true)
+	s.areCopiesUnanswered = true
+	s.submitWrite()
+	s.runFor(1400 * time.Millisecond)
+	if s.copyCount == 0 || s.weakCopyCount != 0 {
+		t.Errorf("the write had %d copies, %d of them at weak members; expected some, and 0", s.copyCount, s.weakCopyCount)
+	}
+}
+
+func TestConfirmedLeaderOfLargeClusterCausesFewCopies(t *testing.T) {
+	s := newStalledShard(t, false)
+	for range 100 {
+		s.submitWrite()
+		s.runFor(20 * time.Millisecond)
+	}
+	if s.copyCount < 2 || s.copyCount > 6 {
+		t.Errorf("100 writes had %d copies in 2 s; expected 2 to 6", s.copyCount)
+	}
+	s.namedLeader, s.actualLeader = s.members[1], s.members[1]
+	s.runFor(maxRepeatDelay + 50*time.Millisecond)
+	if s.successCount != 100 {
+		t.Errorf("%d writes have found the new leader; expected 100", s.successCount)
+	}
+}
+
+func TestWriteOfLargeClusterFindsWeakLeaderThatNoStrongMemberKnows(t *testing.T) {
+	s := newStalledShard(t, true)
+	s.namedLeader, s.actualLeader = 0, s.members[len(s.members)-1]
+	s.submitWrite()
+	s.runFor(s.timeout)
+	if s.successCount != 1 {
+		t.Error("the write has not found the weak leader within its timeout")
+	}
+}

@@ -1,0 +1,35 @@
+# K437: copies of writes saturated the cells of a large cluster
+
+## Problem
+
+[The run on 300 machines](overload-on-300-machines.md) failed 72,000 operations when one node in seven turned slow under 600,000 reads and 150,000 transfers per second. Most were refusals.
+Healthy small members saturated, so their shards lost their fast quorum, and the nodes counted 600,000 writes/s in place of 340,000.
+
+## Cause
+
+A temporary variant of the simulator's limit cases counted each router's messages by kind. It had three cells of 1, 2 and 4 cores with the machines' load, 170 µs per frame of a router, and the cost of 400 clients.
+Five nodes turned slow, among them two of one cell's three leaders. It failed like the machines, with the same three statuses.
+
+The largest source was the copies with which overdue writes ask for the leader: 50,000 to 60,000 per second, for 13,500 transfers. Pings were a fifth of that.
+Most concerned a leader that still sent frames, such as the source of a transfer whose destination was slow. Their budget was 20 per second, leader and router, which hundreds of routers multiply.
+Small members got as many as large ones once a write was 300 ms old. **The refusals were right:** the cell was overloaded, by these copies.
+
+## Fix
+
+`router/core/fan_in.go` tightens three limits with the number of nodes, which stands for the number of routers. Below 30 nodes nothing changes. At 300:
+
+- A leader that sends frames may be confirmed twice, and then once per 950 ms. A copy that finds a new leader resets that.
+- A write repeats its copy after 1.9 times its age, at most a second, unless it follows a hint.
+- A write skips weak members for 1.5 s while a strong follower responds.
+
+| Simulated, with the limits of 300 nodes | Failed operations of 84,000, seeds 1 to 3 | Write p99 in the seconds 3 to 5, ms |
+|---|---|---|
+| Before | 6,648, 19,123, 12,944 | The timeout |
+| A prototype of the first limit, seed 1 | 102 | 2,607 |
+| And of the second | 10 | 923 |
+| All three, as kept | 0, 0, 3 | 174, 133, 354 |
+
+**Cost.** A write whose first copy came before the takeover finds the new leader later. When a seventh of 300 modelled leaders fall silent, write p99 is 66 to 72 ms.
+**Rejected:** keeping reads from weak members too. The strong followers then saturated, and 27 operations failed in place of 1.
+
+`fan_in_test.go` has the tests. This has not yet run on machines.
