@@ -42,6 +42,12 @@ func (s *operationStream) shedOperation(timing *messageTiming) bool {
 	return s.window.shedOperation(timing, false)
 }
 
+func (s *operationStream) noteRefusal() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.window.noteRefusal()
+}
+
 // deferOperation takes an operation for which the router has no room. In the backlog it stops the receiver, as it does beside a full window.
 func (s *operationStream) deferOperation(share windowShare, operation queuedOperation) {
 	s.mutex.Lock()

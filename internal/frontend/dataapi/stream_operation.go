@@ -130,6 +130,9 @@ func (s *operationStream) submitOperation(operation streamOperation, request *co
 	isSubmitted := s.service.submitCommand(s.caller, method, request, queued.deadline, queued.timeout == 0, func(result *command.Result, failed *failure) {
 		switch {
 		case failed != nil:
+			if failed.err.Code() == connect.CodeResourceExhausted {
+				s.noteRefusal()
+			}
 			s.queueResult(id, errorField, failed.getStreamError(), share)
 		case s.queueResult(id, field, mustMarshal(method.buildResponse(result)), share):
 		case method.role == security.RoleRead:

@@ -33,6 +33,9 @@ const (
 	burstDivisor = 8
 	// minActiveBytes is the part of the window that a stream keeps however late it is read.
 	minActiveBytes = windowBytes / 32
+	// While the router refuses, a stream never reaches minActiveBytes. Its refusal costs several times that of the stream, which
+	// could then never catch up. So each one gets the next shedsPerRefusal late operations refused here.
+	shedsPerRefusal = 32
 	// startsPerResult lets a deferred flow double in each round trip, and wastes at most one start per result.
 	startsPerResult = 2
 	// maxDeferralSilence is five checks of the backlog. A retry of every flow at each check cost 100 streams a third of their goodput.
@@ -125,6 +128,8 @@ type streamWindow struct {
 	fullSince time.Time
 	// overloadedAt is the latest sign of an overload, such as a refusal.
 	overloadedAt time.Time
+	// sheddableCount is what remains of shedsPerRefusal.
+	sheddableCount int
 	// unansweredSince is the answeredAt of the first stalled flow. It is zero once any flow has answered during that stall.
 	unansweredSince time.Time
 	// blockedUntil ends the flow control that blockReceiver has started.
@@ -249,12 +254,16 @@ func (w *streamWindow) isOverloaded(timeout time.Duration, now time.Time) bool {
 
 // shedOperation reports whether to refuse an operation so that the receiver catches up. A server without spare CPU time never fills the window.
 func (w *streamWindow) shedOperation(timing *messageTiming, isSettling bool) bool {
-	isShed := timing.lateness.MustRefuse(isSettling) && (timing.lateness == h2server.Expired || w.responsive.activeBytes >= minActiveBytes)
+	isShed := timing.lateness.MustRefuse(isSettling) && (timing.lateness == h2server.Expired || w.responsive.activeBytes >= minActiveBytes || w.sheddableCount > 0)
 	if isShed {
 		w.overloadedAt = timing.arrivedAt
+		w.sheddableCount = max(w.sheddableCount-1, 0)
 	}
 	return isShed
 }
+
+// noteRefusal records that the router has refused a started operation for overload.
+func (w *streamWindow) noteRefusal() { w.sheddableCount = shedsPerRefusal }
 
 // canReceive reports whether to read the message after one with timeout.
 func (w *streamWindow) canReceive(timeout time.Duration, now time.Time) bool {
