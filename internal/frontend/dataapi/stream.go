@@ -35,6 +35,11 @@ const (
 	maxStreamResponseBytes = 256 << 10
 	// permitOperations take about as long to start as a full read of unary calls.
 	permitOperations = 512
+	// A turn ends after permitWork. An operation that is refused without decoding counts as 1, so that
+	// a late stream catches up while the others start theirs. A message and a decoded operation count as more.
+	permitWork   = 1024
+	messageWork  = 4
+	decodingWork = 7
 	// A message of over permitBytes ends a turn too.
 	permitBytes = 16 << 10
 	// drainTimeout is how long a draining stream executes new messages, so a caller that ignores the request stays this long on a slow node.

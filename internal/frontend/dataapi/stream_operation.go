@@ -39,9 +39,11 @@ type operationStarter struct {
 	requests [len(streamMethods)]proto.Message
 }
 
-// extendTurn acquires the permit, and lets the others pass after each permitOperations calls.
-func (s *operationStarter) extendTurn() {
-	if s.workCount++; s.workCount%permitOperations == 0 {
+// extendTurn acquires the permit, and lets the others pass after each permitWork.
+func (s *operationStarter) extendTurn(work int) {
+	s.workCount += work
+	if s.workCount >= permitWork {
+		s.workCount = 0
 		s.permit.Release()
 	}
 	s.permit.Acquire()
@@ -49,12 +51,13 @@ func (s *operationStarter) extendTurn() {
 
 // startOperations starts, queues or refuses each encoded StreamOperation of a message. It keeps the permit.
 func (s *operationStarter) startOperations(operations [][]byte, timing *messageTiming) {
-	s.extendTurn() // An empty message is work too.
+	s.extendTurn(messageWork)
 	for _, encoded := range operations {
-		s.extendTurn()
+		s.extendTurn(1)
 		if timing.lateness != h2server.Timely && s.stream.shedOperation(timing) && s.stream.refuseEncoded(encoded) {
 			continue
 		}
+		s.extendTurn(decodingWork)
 		operation, request, err := s.decodeOperation(encoded)
 		if err != nil {
 			s.stream.queueError(operation.id, windowShare{}, err)
