@@ -13,6 +13,9 @@ func init() {
 		name: "timeouts_share_a_backlog_monitor", file: "frontend/h2server/backlog.go", original: "len(m)-1)", replacement: "0)",
 		testPackage: "frontend/h2server", testName: "TestShortTimeoutsGetNoOtherRequestOfABurstRefused",
 	}, mutant{
+		name: "late_stream_leaves_refusals_to_the_router", file: "frontend/dataapi/stream_window.go", original: " || w.sheddableCount > 0",
+		testPackage: "frontend/dataapi", testName: "TestLateStreamPassesFewOperationsToARefusingRouter",
+	}, mutant{
 		name: "stream_refuses_without_catching_up", file: "frontend/h2server/catch_up.go", original: "retryAt: now.Add(catchUpBackoff)",
 		testPackage: "frontend/h2server", testName: "TestStreamThatRefillsItsBacklogIsServedAgain",
 	}, mutant{

@@ -33,7 +33,7 @@ import (
 const (
 	// maxStreamResponseBytes is well below the 4 MiB that gRPC libraries accept by default.
 	maxStreamResponseBytes = 256 << 10
-	// permitOperations take about as long to start as a full read of unary calls.
+	// permitOperations are the batch of a backlog, which takes about as long to start as a full read of unary calls.
 	permitOperations = 512
 	// A turn ends after permitWork. An operation that is refused without decoding counts as 1, so that
 	// a late stream catches up while the others start theirs. A message and a decoded operation count as more.

@@ -109,6 +109,25 @@ func TestOverloadedStreamRefusesOnlyMessagesWithATimeout(t *testing.T) {
 	}
 }
 
+func TestLateStreamPassesFewOperationsToARefusingRouter(t *testing.T) {
+	const operationCount = 10 * (shedsPerRefusal + 1)
+	w, timing := newStreamWindow(), &messageTiming{timeout: time.Second, lateness: h2server.Late}
+	startedCount := 0
+	for range operationCount {
+		if !w.shedOperation(timing, false) {
+			startedCount++
+			w.noteRefusal()
+		}
+	}
+	if startedCount != 10 {
+		t.Errorf("%d of %d operations were passed to the router, expected 10", startedCount, operationCount)
+	}
+	w.noteRefusal()
+	if w.shedOperation(timing, true) || w.shedOperation(&messageTiming{timeout: time.Second}, false) {
+		t.Error("a refusal by the router got a settling or a timely operation shed")
+	}
+}
+
 func TestLateStreamShedsUntilItHasCaughtUp(t *testing.T) {
 	w, now := newStreamWindow(), time.UnixMilli(0)
 	isShed := func(lateness h2server.Lateness, isSettling bool) bool {
