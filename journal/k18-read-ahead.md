@@ -70,3 +70,24 @@ A model-run test sent overloads from grpc-go, grpcio and grpc-js, directly and t
 **One expired call got a whole burst refused.** Its expiry counted as an overload of the connection, and the others then waited for at most 400 ms, whatever their timeouts.
 Of 40,000 `Add`s with a timeout of 10 s, an idle proxy refused 71 to 11,550 (four runs) if every 1,000th had 20 ms instead, and none without those. A caller that propagates its deadlines sends such calls.
 Each doubling of the timeout now has its own monitor (`TestShortTimeoutsGetNoOtherRequestOfABurstRefused`).
+
+## Late streams that did not catch up
+
+A trace of each half second in the proxy showed two causes. The host was busy, and the same CPU time gave 7,000 to 50,000 operations/s, so the counts in the traces are evidence and the goodputs are weak evidence.
+
+| Cause | Trace | Fix |
+|---|---|---|
+| A late stream starts operations until 64 KiB are active. While the router refuses at once, it never gets there | Of 12,500 late transfers in half a second, about 10,000 were decoded and then refused by the router. The wait stayed at two thirds of the timeout | Each refusal by the router gets the next 32 late operations refused undecoded (`TestLateStreamPassesFewOperationsToARefusingRouter`) |
+| A turn was 512 operations, whether they were started or refused undecoded | Some streams were read within 0.4 s, while the others fell behind by 3 s and refused nearly everything | An undecoded refusal counts as an eighth. This has no test of its own |
+
+- **Turns of 128 started operations** kept all streams on time in one run, but the closed loop's saturation was lower in five of five pairs, by 5 to 58%. They stay at 512.
+- **The lower saturation after the routers' node windows** (14,000 to 20,000/s against 38,000 to 49,000, proxy and seven nodes on one CPU) did not repeat. Nine runs each, alternating, gave 10,000 to 36,000/s with the windows and 8,000 to 50,000/s before them; the medians were 25,000 and 27,000.
+
+**Out of reach.**
+
+- **Transfers through streams to the nodes** (`scenario limits 9`, three CPUs) kept 33 to 59% of the capacity in five runs, and had 3,000 to 16,000 timeouts, most of them from the first two seconds. The input waited for under 20 ms on average, so the stream is not late.
+  Its 224 connections send messages of about one operation, and reading, refusing and answering those takes about half of the nodes' CPU time: 24% receiving and submitting, 12% writing and 8% reading sockets. Delaying reads and writes to batch them could save at most the last two, and was not tried.
+  The timeouts were sent once and got no answer by their deadline: the routers' windows were still open.
+- **Transfers through a proxy on one CPU at 120,000/s** (`limits 10`) had over 200,000 timeouts with and without these fixes. With two operations per message, that CPU refused about 130,000/s undecoded and 60,000/s in the router.
+  After the first timeouts, up to half of the late operations were decoded because their key had an unknown write, and the generator repeated the operations of its abandoned streams as unary calls.
+- **A backlog that arrives in bursts** can shrink in every second interval, and is then not taken for an overload. One trace had 1.5 s without a late request, at waits of up to 660 ms.

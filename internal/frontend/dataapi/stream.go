@@ -33,13 +33,13 @@ import (
 const (
 	// maxStreamResponseBytes is well below the 4 MiB that gRPC libraries accept by default.
 	maxStreamResponseBytes = 256 << 10
-	// permitOperations are the batch of a backlog, which takes about as long to start as a full read of unary calls.
+	// permitOperations take about as long to start as a full read of unary calls.
 	permitOperations = 512
-	// A turn ends after permitWork. An operation that is refused without decoding counts as 1, so that
-	// a late stream catches up while the others start theirs. A message and a decoded operation count as more.
-	permitWork   = 1024
+	// A turn ends after permitWork, in which an operation that is refused without decoding counts as 1.
+	// A late stream thus gets as much CPU time as one that starts its operations, and can catch up.
 	messageWork  = 4
 	decodingWork = 7
+	permitWork   = permitOperations * (1 + decodingWork)
 	// A message of over permitBytes ends a turn too.
 	permitBytes = 16 << 10
 	// drainTimeout is how long a draining stream executes new messages, so a caller that ignores the request stays this long on a slow node.
