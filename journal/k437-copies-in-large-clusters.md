@@ -16,20 +16,23 @@ Small members got as many as large ones once a write was 300 ms old. **The refus
 
 ## Fix
 
-`router/core/fan_in.go` tightens three limits with the number of nodes, which stands for the number of routers. Below 30 nodes nothing changes. At 300:
+`router/core/fan_in.go` tightens the limits with the number of nodes, which stands for the number of routers. Below 30 nodes nothing changes. At 300:
 
 - A leader that sends frames may be confirmed twice, and then once per 950 ms. A copy that finds a new leader resets that.
 - A write repeats its copy after 1.9 times its age, at most a second, unless it follows a hint.
 - A write skips weak members for 1.5 s while a strong follower responds.
+- A read with two attempts in flight repeats like a write, but after 250 ms at least. Attempts on degraded nodes had not counted.
+- A transfer whose destination does not answer is retried every 300 to 600 ms, for 2 s or half its timeout. A link counts as stalled after a second, which a slow election and a credit's backoff can exceed.
 
 | Simulated, with the limits of 300 nodes | Failed operations of 84,000, seeds 1 to 3 | Write p99 in the seconds 3 to 5, ms |
 |---|---|---|
 | Before | 6,648, 19,123, 12,944 | The timeout |
 | A prototype of the first limit, seed 1 | 102 | 2,607 |
 | And of the second | 10 | 923 |
-| All three, as kept | 0, 0, 3 | 174, 133, 354 |
+| The first three | 0, 0, 3 | 174, 133, 354 |
+| All five | 0, 0, 0, and 0 in seeds 4 to 7 | 177, 92, 203 |
 
-**Cost.** A write whose first copy came before the takeover finds the new leader later. When a seventh of 300 modelled leaders fall silent, write p99 is 66 to 72 ms.
+**Cost.** A write whose first copy came before the takeover finds the new leader later. When a seventh of 300 modelled leaders fall silent, write p99 is 66 to 72 ms. A transfer to a shard that is down fails after 2 s, not 0.2 s.
 **Rejected:** keeping reads from weak members too. The strong followers then saturated, and 27 operations failed in place of 1.
 
-`fan_in_test.go` has the tests. This has not yet run on machines.
+`fan_in_test.go` has the tests. The first second still has a write p99 of 0.8 to 3 s. This has not yet run on machines.

@@ -5,6 +5,7 @@ package core
 // tighten with the number of nodes, and none applies to a small cluster. journal/k437-copies-in-large-clusters.md has the measurements.
 
 import (
+	"math/bits"
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
@@ -14,7 +15,7 @@ const (
 	// The other limits on copies suit the routers of up to twice nodesPerFanIn nodes.
 	nodesPerFanIn = 15
 	maxFanIn      = 20
-	// A copy is repeated after the age of its write times (fanIn-1)/repeatDelayDivisor, at most maxRepeatDelay.
+	// A copy is repeated after the age of its operation times (fanIn-1)/repeatDelayDivisor, at most maxRepeatDelay.
 	repeatDelayDivisor = 10
 	maxRepeatDelay     = time.Second
 	// A leader that sends frames may be confirmed maxNeedlessCopies times at once, and then once per fanIn-1 times needlessCopyInterval.
@@ -22,6 +23,9 @@ const (
 	needlessCopyInterval = 50 * time.Millisecond
 	// weakMemberDelay replaces fallbackDelay for writes while a strong follower responds. It exceeds an election on a slow quorum.
 	weakMemberDelay = 1500 * time.Millisecond
+	// A transfer whose destination does not answer is retried after up to destinationRetryDelay, until it is maxDestinationWait old.
+	destinationRetryDelay = 600 * time.Millisecond
+	maxDestinationWait    = 2 * time.Second
 )
 
 // getFanIn estimates the routers that use the shard, as a multiple of those of a small cluster.
@@ -31,16 +35,34 @@ func (r *route) getNeedlessCopyInterval() time.Duration {
 	return time.Duration(r.getFanIn()-1) * needlessCopyInterval
 }
 
+// getRepeatDelay returns the shortest wait between the latest attempt of op and its next copy.
+func (op *operation) getRepeatDelay() time.Duration {
+	return min((op.lastSentAt-op.startedAt)*time.Duration(op.route.getFanIn()-1)/repeatDelayDivisor, maxRepeatDelay)
+}
+
+// isHedgeDeferred counts the attempts on degraded nodes too. All members of a shard that waits for its quorum are degraded.
+func (op *operation) isHedgeDeferred() bool {
+	return op.route.getFanIn() > 1 && bits.OnesCount8(op.attemptMask) >= maxReadAttempts
+}
+
+// awaitsDestination reports that result is not yet final. Credits back off like other writes,
+// so a link can look stalled for a second after its destination has a new leader.
+func (op *operation) awaitsDestination(result *command.Result, now time.Duration) bool {
+	return result.Refusal == command.RefusalDestinationUnavailable && op.route.getFanIn() > 1 &&
+		now-op.startedAt+destinationRetryDelay < min(maxDestinationWait, (op.deadline-op.startedAt)/2)
+}
+
 // isCopyDeferred reports that op must not yet ask another replica for the leader.
 func (op *operation) isCopyDeferred(now time.Duration) bool {
 	shardRoute := op.route
-	fanIn := shardRoute.getFanIn()
-	if fanIn == 1 {
+	if shardRoute.getFanIn() == 1 {
 		return false
 	}
+	if now < op.retryAt && op.refusal == command.RefusalDestinationUnavailable {
+		return true // the leader has answered
+	}
 	followsHint := shardRoute.nextDiscoveryAt == 0 && op.sendCount < maxEagerDiscoveries
-	repeatDelay := min((op.lastSentAt-op.startedAt)*time.Duration(fanIn-1)/repeatDelayDivisor, maxRepeatDelay)
-	if op.sendCount > 1 && !followsHint && now-op.lastSentAt < repeatDelay {
+	if op.sendCount > 1 && !followsHint && now-op.lastSentAt < op.getRepeatDelay() {
 		return true
 	}
 	leader := shardRoute.leader.conn.Load()

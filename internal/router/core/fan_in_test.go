@@ -112,3 +112,46 @@ func TestWriteOfLargeClusterFindsWeakLeaderThatNoStrongMemberKnows(t *testing.T)
 		t.Error("the write has not found the weak leader within its timeout")
 	}
 }
+
+func TestStalledReadOfLargeClusterBacksOffItsHedges(t *testing.T) {
+	s := newStalledShard(t, false)
+	attemptCount := 0
+	for _, id := range s.members {
+		conn := s.core.GetSession(id).conn.Load()
+		conn.link.(*fakeLink).answer = func(*command.SessionRequest) *command.Result {
+			attemptCount++
+			return nil
+		}
+	}
+	s.core.Submit(testShard, buildRequest(command.Get), Options{Timeout: s.timeout}, s.now, func(*command.Result) {})
+	// Degraded nodes do not count against maxReadAttempts.
+	s.core.GetSession(s.members[0]).conn.Load().slowUntil = s.now + time.Minute
+	for _, expected := range []struct {
+		duration     time.Duration
+		attemptCount int
+	}{{200 * time.Millisecond, 2}, {450 * time.Millisecond, 3}, {350 * time.Millisecond, 4}} {
+		s.runFor(expected.duration)
+		if attemptCount != expected.attemptCount {
+			t.Fatalf("the read has had %d attempts; expected %d", attemptCount, expected.attemptCount)
+		}
+	}
+}
+
+func TestTransferOfLargeClusterOutlastsAShortStallOfItsDestination(t *testing.T) {
+	for stallDuration, expected := range map[time.Duration]command.Status{time.Second: command.StatusOK, time.Minute: command.StatusUnavailable} {
+		s := newStalledShard(t, false)
+		stallEndsAt, leader := s.now+stallDuration, s.core.GetSession(s.members[0]).conn.Load().link.(*fakeLink)
+		leader.answer = func(*command.SessionRequest) *command.Result {
+			if s.now >= stallEndsAt {
+				return &command.Result{}
+			}
+			return &command.Result{Status: command.StatusUnavailable, Refusal: command.RefusalDestinationUnavailable, Message: "stalled"}
+		}
+		status := command.StatusUnknown
+		s.core.Submit(testShard, buildRequest(command.Add), Options{Timeout: s.timeout}, s.now, func(result *command.Result) { status = result.Status })
+		s.runFor(maxDestinationWait + 50*time.Millisecond)
+		if status != expected || leader.requestCount > 6 || s.copyCount > 0 {
+			t.Errorf("a stall of %v gave %s after %d attempts and %d copies; expected %s, at most 6, and 0", stallDuration, status, leader.requestCount, s.copyCount, expected)
+		}
+	}
+}

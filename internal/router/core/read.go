@@ -64,9 +64,9 @@ func (p *partition) advanceRead(op *operation, now time.Duration) time.Duration 
 		}
 		// Leaving an unresponsive node is free. Leaving a degraded one is not: under
 		// overload nodes degrade in turn, and each would duplicate its whole queue.
-		if op.isAnswerExpected() && now-op.lastSentAt < stalledReadDelay {
+		if op.isAnswerExpected() && now-op.lastSentAt < max(stalledReadDelay, op.getRepeatDelay()) {
 			cost = hedgeCost
-			if p.hedgeTokens < cost || healthyCount >= maxReadAttempts {
+			if p.hedgeTokens < cost || healthyCount >= maxReadAttempts || op.isHedgeDeferred() {
 				return op.getPollTime(now)
 			}
 		}

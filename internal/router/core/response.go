@@ -173,7 +173,9 @@ func (p *partition) recordFailure(op *operation, answered *attempt, result *comm
 		// being in flight at the deadline, which makes a write unknown. One covers a return that the leader has yet to notice.
 		isLasting := (result.Refusal == command.RefusalDestinationUnavailable || result.Refusal == command.RefusalArchiveUnreadable) && !op.isUncertain
 		isClosed := result.Refusal == command.RefusalRestoring || result.Refusal == command.RefusalReadOnly
-		if isClosed || isLasting && previousRefusal == result.Refusal {
+		if isLasting && op.awaitsDestination(result, now) {
+			op.refusalCount, base, limit = max(op.refusalCount, immediateRetryCount), destinationRetryDelay, destinationRetryDelay
+		} else if isClosed || isLasting && previousRefusal == result.Refusal {
 			op.finalStatus, op.hasFinalStatus = status, true
 		} else if isLasting {
 			op.refusalCount, base = max(op.refusalCount, immediateRetryCount), limit
