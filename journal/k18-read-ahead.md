@@ -80,12 +80,14 @@ A trace of each half second in the proxy showed two causes. The host was busy, a
 | A late stream starts operations until 64 KiB are active. While the router refuses at once, it never gets there | Of 12,500 late transfers in half a second, about 10,000 were decoded and then refused by the router. The wait stayed at two thirds of the timeout | Each refusal by the router gets the next 32 late operations refused undecoded (`TestLateStreamPassesFewOperationsToARefusingRouter`) |
 | A turn was 512 operations, whether they were started or refused undecoded | Some streams were read within 0.4 s, while the others fell behind by 3 s and refused nearly everything | An undecoded refusal counts as an eighth. This has no test of its own |
 
+With the proxy and seven nodes on one CPU, at 2.5 times saturation, the worst seconds were 6, 31 and 38% with both fixes, and 10, 28 and 52% without. No run had a timeout. So no gain in goodput is shown, and the low seconds remain.
+
 - **Turns of 128 started operations** kept all streams on time in one run, but the closed loop's saturation was lower in five of five pairs, by 5 to 58%. They stay at 512.
 - **The lower saturation after the routers' node windows** (14,000 to 20,000/s against 38,000 to 49,000, proxy and seven nodes on one CPU) did not repeat. Nine runs each, alternating, gave 10,000 to 36,000/s with the windows and 8,000 to 50,000/s before them; the medians were 25,000 and 27,000.
 
 **Out of reach.**
 
-- **Transfers through streams to the nodes** (`scenario limits 9`, three CPUs) kept 33 to 59% of the capacity in five runs, and had 3,000 to 16,000 timeouts, most of them from the first two seconds. The input waited for under 20 ms on average, so the stream is not late.
+- **Transfers through streams to the nodes** (`scenario limits 9`, three CPUs) kept 26 to 59% of about 16,000/s in six runs, and had 3,000 to 16,000 timeouts, most of them from the first two seconds. The input waited for under 20 ms on average, so the stream is not late.
   Its 224 connections send messages of about one operation, and reading, refusing and answering those takes about half of the nodes' CPU time: 24% receiving and submitting, 12% writing and 8% reading sockets. Delaying reads and writes to batch them could save at most the last two, and was not tried.
   The timeouts were sent once and got no answer by their deadline: the routers' windows were still open.
 - **Transfers through a proxy on one CPU at 120,000/s** (`limits 10`) had over 200,000 timeouts with and without these fixes. With two operations per message, that CPU refused about 130,000/s undecoded and 60,000/s in the router.
