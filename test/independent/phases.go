@@ -93,18 +93,8 @@ func (r *run) pauseRandomNodes(nodes []*cluster.Node, isDone func() bool) {
 func (r *run) repeatShortPauses() error {
 	countBefore, errBefore := r.sumTakeovers()
 	end := r.getTime() + 15*time.Second
-	nodes := r.cluster.ShuffleCells(r.random)[0]
-	r.pauseRandomNodes(nodes, func() bool { return r.getTime() > end })
+	r.pauseRandomNodes(r.cluster.ShuffleCells(r.random)[0], func() bool { return r.getTime() > end })
 	countAfter, errAfter := r.sumTakeovers()
-	// A cell that was noisy from the start waits out pauses of up to 500 ms, so only a longer one causes a takeover.
-	for index := 0; countAfter == countBefore && errAfter == nil && index < 4*len(nodes); index++ {
-		paused := nodes[index%len(nodes)]
-		cluster.PauseNodes([]*cluster.Node{paused})
-		r.sleep(time.Second)
-		paused.Signal(syscall.SIGCONT)
-		r.sleep(time.Second)
-		countAfter, errAfter = r.sumTakeovers()
-	}
 	r.addCount(record.CountTakeovers, countAfter-countBefore)
 	return errors.Join(errBefore, errAfter)
 }

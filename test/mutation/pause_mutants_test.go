@@ -4,19 +4,27 @@ func init() {
 	const pausesFile, simPackage, healthPackage = "core/health/pauses.go", "testsupport/sim", "core/health"
 	mutants = append(mutants,
 		mutant{
-			name: "takeover_ignores_excused_pause", file: "core/engine/stall_timeout.go", testPackage: simPackage, testName: "TestOrdinaryPauseOfAHostCausesNoElection",
+			name: "takeover_ignores_excused_pause", file: "core/engine/stall_timeout.go", testPackage: simPackage, testName: "TestOrdinaryPauseInAnOverloadCausesNoElection",
 			original: ", t.excusedPause)", replacement: ")",
 		},
 		mutant{
-			name: "outage_passes_for_a_pause", file: pausesFile, testPackage: simPackage, testName: "TestFaultsAreMaskedOnPausingHosts",
+			name: "noise_passes_for_an_overload", file: pausesFile, testPackage: simPackage, testName: "TestNoisyHostsDelayNoMasking",
+			original: "m.evaluatedAt >= m.pauses.overloadedUntil || ",
+		},
+		mutant{
+			name: "minority_backlog_passes_for_an_overload", file: pausesFile, testPackage: healthPackage, testName: "TestPausesAreExcusedOnlyWhileMostNodesHaveABacklog",
+			original: "2*backlogCount > reachableCount", replacement: "backlogCount > 0",
+		},
+		mutant{
+			name: "outage_passes_for_a_pause", file: pausesFile, testPackage: simPackage, testName: "TestFaultsAreMaskedInAnOverload",
 			original: "m.pauses.isOutage || ",
 		},
 		mutant{
-			name: "kill_passes_for_a_pause", file: pausesFile, testPackage: simPackage, testName: "TestFaultsAreMaskedOnPausingHosts",
+			name: "kill_passes_for_a_pause", file: pausesFile, testPackage: simPackage, testName: "TestFaultsAreMaskedInAnOverload",
 			original: "peer.link.disconnectedAt = now",
 		},
 		mutant{
-			name: "quiet_cell_excuses_pauses", file: pausesFile, testPackage: healthPackage, testName: "TestMinorityExcusesNoPause",
+			name: "quiet_cell_excuses_pauses", file: pausesFile, testPackage: healthPackage, testName: "TestMinorityCausesNoOrdinaryPause",
 			original: "pausePerPeakFactor*max(m.cellPeak-quietCellPeak, 0), ",
 		},
 		mutant{

@@ -21,7 +21,7 @@ type stallTimeout struct {
 	costs           [2]time.Duration
 	windowEndAt     time.Duration
 	excusedLateness time.Duration
-	// excusedPause is a lower bound, which is zero unless the cell's hosts pause its machines.
+	// excusedPause is a lower bound, which is zero unless the cell is overloaded.
 	excusedPause time.Duration
 }
 

@@ -88,7 +88,7 @@ func (m *Monitor) GetExcusedLateness(node quorum.NodeID) time.Duration {
 		return 0
 	}
 	// At the start of an overload the iterations grow faster than the peaks, which only double. The first backlog announces that.
-	const fullBacklogShare, growthFactor, maxIterationTime = 0.1, 8, 2 * maxExcess
+	const growthFactor, maxIterationTime = 8, 2 * maxExcess
 	expectedLateness := min(growthFactor*(state.peak-timerTolerance), maxIterationTime)
 	return max(m.computeExcusedLateness(state), scaleDuration(expectedLateness, min(state.backlogShare/fullBacklogShare, 1)))
 }

@@ -1,16 +1,17 @@
 package health
 
-// A busy host pauses its virtual machines for a few milliseconds all the time, and now and then for hundreds. Each such
-// pause of a leader would cost two elections for every shard that it leads. So in a cell whose median node is often late,
-// a peer may be silent for an *excused pause* before it is stalled or Down. journal/k334-elections-on-noisy-hosts.md has the measurements.
+// A busy host pauses its virtual machines now and then for hundreds of milliseconds, and overloaded nodes on shared CPUs pause as long.
+// This file estimates that *ordinary pause*. In a noisy cell it keeps the votes where they are, and delays the return of leaders.
+// A pause cannot be told from the onset of a silent fault, so it delays a takeover or a verdict of Down only in an
+// overloaded cell, where elections would add to the load. journal/k334-elections-on-noisy-hosts.md has the measurements.
 //
 // Invariants:
-//   - A quiet cell excuses no pause, whatever a minority of its nodes does.
+//   - A cell excuses no pause unless most of its nodes have a backlog, whatever its noise is.
+//   - A quiet cell has no ordinary pause, whatever a minority of its nodes does.
 //   - Noise without long pauses excuses no long pause.
-//   - No pause is excused that a host does not explain: one with a closed connection, or one of minOutageCount peers at once.
+//   - No pause is excused that load does not explain: one with a closed connection, or one of minOutageCount peers at once.
 
 import (
-	"fmt"
 	"time"
 
 	"bunting.example/wqkv/internal/core/quorum"
@@ -24,31 +25,10 @@ type pauseState struct {
 	ordinary time.Duration
 	// noisyUntil is a probation after ordinary last reached the highest level of the tail, since the cell's peak has dips.
 	noisyUntil time.Duration
+	// overloadedUntil is overloadHoldTime after most reachable nodes last had a backlog.
+	overloadedUntil time.Duration
 	// isOutage is true while minOutageCount peers have fallen silent together.
 	isOutage bool
-
-	// These are for operators. The integrals of ordinary and of the cell's peak are in milliseconds times seconds.
-	ordinaryIntegral, cellPeakIntegral float64
-	ownPauseCounts                     [len(countedPauses)]uint64
-}
-
-var countedPauses = [...]time.Duration{100 * time.Millisecond, 250 * time.Millisecond, maxExcusedPause, time.Second}
-
-func (p *pauseState) countOwnPause(pause time.Duration) {
-	for index, counted := range countedPauses {
-		if pause > counted {
-			p.ownPauseCounts[index]++
-		}
-	}
-}
-
-// exportCounters stores only values that never fall. The rate of an integral is the mean in milliseconds.
-func (p *pauseState) exportCounters(counters map[string]uint64) {
-	counters["ordinary_pause_ms_seconds"] = uint64(p.ordinaryIntegral)
-	counters["cell_peak_ms_seconds"] = uint64(p.cellPeakIntegral)
-	for index, counted := range countedPauses {
-		counters[fmt.Sprintf("own_pauses_over_%dms", counted.Milliseconds())] = p.ownPauseCounts[index]
-	}
 }
 
 // recordSilence takes the time between two frames of a peer.
@@ -67,8 +47,9 @@ func (m *Monitor) updatePauses(elapsed, now time.Duration) {
 	if pauses.ordinary >= firstLevelLateness<<(levelCount-1) {
 		pauses.noisyUntil = now + m.config.Probation
 	}
-	pauses.ordinaryIntegral += 1000 * pauses.ordinary.Seconds() * elapsed.Seconds()
-	pauses.cellPeakIntegral += 1000 * m.cellPeak.Seconds() * elapsed.Seconds()
+	if m.hasCellBacklog() {
+		pauses.overloadedUntil = now + overloadHoldTime
+	}
 	silentCount := 0
 	for _, node := range m.nodes {
 		// An older fault has been dealt with.
@@ -80,7 +61,22 @@ func (m *Monitor) updatePauses(elapsed, now time.Duration) {
 	pauses.isOutage = silentCount >= minOutageCount
 }
 
-// NoteDisconnection records that a connection to node has closed. A host that pauses a machine closes none.
+// hasCellBacklog reports that most reachable nodes leave requests queued. The backlog that follows one node's pause is a minority's.
+func (m *Monitor) hasCellBacklog() bool {
+	reachableCount, backlogCount := 0, 0
+	for _, node := range m.nodes {
+		if !node.link.reachable {
+			continue
+		}
+		reachableCount++
+		if node.backlogShare >= fullBacklogShare {
+			backlogCount++
+		}
+	}
+	return 2*backlogCount > reachableCount
+}
+
+// NoteDisconnection records that a connection to node has closed. A pause closes none.
 func (m *Monitor) NoteDisconnection(node quorum.NodeID, now time.Duration) {
 	peer := m.findPeer(node)
 	if peer != nil {
@@ -88,7 +84,7 @@ func (m *Monitor) NoteDisconnection(node quorum.NodeID, now time.Duration) {
 	}
 }
 
-// GetExcusedPause returns the time for which node can be silent without any fault. It is zero in a quiet cell.
+// GetExcusedPause returns the time for which node can be silent without any fault. It is zero unless the cell is overloaded.
 func (m *Monitor) GetExcusedPause(node quorum.NodeID) time.Duration {
 	state := m.byID[node]
 	if state == nil {
@@ -100,7 +96,7 @@ func (m *Monitor) GetExcusedPause(node quorum.NodeID) time.Duration {
 func (m *Monitor) computeExcusedPause(node *nodeState) time.Duration {
 	// A later frame proves no new connection, since the last frames of the old one can be read after its end.
 	isDisconnected := node.link.disconnectedAt != 0 && m.evaluatedAt-node.link.disconnectedAt < maxExcusedPause
-	if m.pauses.isOutage || isDisconnected {
+	if m.evaluatedAt >= m.pauses.overloadedUntil || m.pauses.isOutage || isDisconnected {
 		return 0
 	}
 	return m.pauses.ordinary

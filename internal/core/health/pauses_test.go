@@ -6,6 +6,7 @@ import (
 
 	"bunting.example/wqkv/internal/core/health"
 	"bunting.example/wqkv/internal/core/health/healthtest"
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
 func (r *recorder) pauseNode(node *healthtest.Node, duration time.Duration) {
@@ -31,17 +32,43 @@ func (r *recorder) expectExcusedPause(lowest, highest time.Duration) {
 	}
 }
 
-func TestMinorityExcusesNoPause(t *testing.T) {
+func TestPausesAreExcusedOnlyWhileMostNodesHaveABacklog(t *testing.T) {
+	r := startCluster(t)
+	r.startNoise(r.Nodes)
+	r.pauseNode(r.Nodes[2], 250*ms)
+	if pause := r.FindNode(7).Monitor.GetOrdinaryPause(); pause != 500*ms {
+		t.Fatalf("the ordinary pause is %v, expected 500ms", pause)
+	}
+	r.expectExcusedPause(0, 0)
+	for _, id := range []quorum.NodeID{1, 2, 7} {
+		r.FindNode(id).HasBacklog = true
+	}
+	r.AdvanceTime(time.Second)
+	r.expectExcusedPause(0, 0)
+	r.setBacklogs(true)
+	r.AdvanceTime(150 * ms)
+	r.expectExcusedPause(500*ms, 500*ms)
+	r.setBacklogs(false)
+	r.AdvanceTime(1500 * ms)
+	r.expectExcusedPause(500*ms, 500*ms)
+	r.AdvanceTime(1500 * ms)
+	r.expectExcusedPause(0, 0)
+}
+
+func TestMinorityCausesNoOrdinaryPause(t *testing.T) {
 	r := startCluster(t)
 	r.startNoise(r.Nodes[:3])
 	for _, node := range r.Nodes[:3] {
 		r.pauseNode(node, 300*ms)
 	}
-	r.expectExcusedPause(0, 0)
+	if pause := r.FindNode(7).Monitor.GetOrdinaryPause(); pause != 0 {
+		t.Errorf("the ordinary pause is %v, expected 0", pause)
+	}
 }
 
 func TestPausesAreExcusedOnlyAfterALongOneAndWhileTheNoiseLasts(t *testing.T) {
 	r := startCluster(t)
+	r.setBacklogs(true)
 	r.startNoise(r.Nodes)
 	r.expectExcusedPause(0, 120*ms)
 	r.pauseNode(r.Nodes[1], 2*time.Second) // a fault, and no sample of the noise

@@ -96,9 +96,8 @@ type faultKind struct {
 	cause string
 }
 
-// ExportCounters stores those of the pauses, and the number of faults by their first cause, such as "own_faults_slow_disk" and "peer_faults_slow_disk".
+// ExportCounters stores the number of faults by their first cause, such as "own_faults_slow_disk" and "peer_faults_slow_disk".
 func (m *Monitor) ExportCounters(counters map[string]uint64) {
-	m.pauses.exportCounters(counters)
 	for kind, count := range m.faultCounts {
 		prefix := "peer_faults_"
 		if kind.isOwn {

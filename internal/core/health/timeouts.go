@@ -107,11 +107,13 @@ const (
 	// maxExcess bounds a peak, and the lateness beyond the cell's that load or a weaker machine explains.
 	// A delay of 800 ms therefore remains a fault under any load.
 	maxExcess = 48 * time.Millisecond
+	// A node counts as overloaded once it has left requests queued for fullBacklogShare of the recent time.
+	fullBacklogShare = 0.1
 )
 
-// Pauses by a host. journal/k334-elections-on-noisy-hosts.md has the measurements.
+// Pauses by a host or by an overload. journal/k334-elections-on-noisy-hosts.md has the measurements.
 const (
-	// A cell whose peak is at most quietCellPeak excuses no pause. Pacing and garbage collection stay below it.
+	// A cell whose peak is at most quietCellPeak has no ordinary pause. Pacing and garbage collection stay below it.
 	quietCellPeak = 10 * time.Millisecond
 	// The pauses that are too rare to learn from are up to pausePerPeakFactor times the rest of the cell's peak,
 	// and up to longestPauseFactor times the longest one of about the last pauseDecayTime.
@@ -120,6 +122,8 @@ const (
 	pauseDecayTime     = time.Minute
 	// maxExcusedPause is about the p99.9 of a bare round trip between such machines. A delay of 800 ms remains a fault.
 	maxExcusedPause = 500 * time.Millisecond
+	// overloadHoldTime spans the gaps in which the clients of an overloaded cell back off.
+	overloadHoldTime = 2 * time.Second
 	// minOutageCount silent members can leave a shard without a fast quorum, which no client can wait out.
 	minOutageCount = 3
 )

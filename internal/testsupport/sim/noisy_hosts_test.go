@@ -22,15 +22,40 @@ func (c *cluster) startRegularPauses() {
 	c.runFor(4 * time.Second)
 }
 
+// recordLongPause shows the cell a pause of 250 ms, and returns a leader other than the paused node.
+func (c *cluster) recordLongPause() (victim *node) {
+	victim = c.findFirstLeader()
+	c.nodes[(victim.index+1)%len(c.nodes)].pauseFor(250 * millisecond)
+	c.runFor(time.Second)
+	return victim
+}
+
 // runOnPausingHosts runs script with a leader, in a cell that has regular pauses and has seen a longer one of another node.
 func runOnPausingHosts(t *testing.T, name string, script func(c *cluster, victim *node)) {
 	runLoadedCluster(t, name, buildLoadedScenario(7, 6), func(c *cluster) {
 		c.startRegularPauses()
-		victim := c.findFirstLeader()
-		c.nodes[(victim.index+1)%len(c.nodes)].pauseFor(250 * millisecond)
-		c.runFor(time.Second)
-		script(c, victim)
+		script(c, c.recordLongPause())
 		c.checkLinearizability()
+	})
+}
+
+// runInOverloadedCell is runOnPausingHosts with an overload, which lasts for 2 s of script.
+func runInOverloadedCell(t *testing.T, name string, script func(c *cluster, victim *node)) {
+	const operationsPerSecond = 6000
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		// With a CPU each and short iterations, a node sends soon after its pause.
+		config := NewOverloadConfig(Spread, 0)
+		config.SharedCPUCount, config.CostScale, config.Options.MaxIterationWeight = 0, 100, 400
+		err := config.runCluster(func(c *cluster, heavy *loadGroup) {
+			c.startRegularPauses()
+			heavy.startOpenLoop(operationsPerSecond, 4*time.Second)
+			c.runFor(time.Second)
+			script(c, c.recordLongPause())
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
 	})
 }
 
@@ -52,29 +77,41 @@ func (c *cluster) waitForReplacement(victim *node, timeout time.Duration) {
 	})
 }
 
-func TestOrdinaryPauseOfAHostCausesNoElection(t *testing.T) {
-	runOnPausingHosts(t, "400 ms", func(c *cluster, victim *node) {
-		victim.pauseFor(400 * millisecond)
-		if changes := c.watchChanges(3 * time.Second); changes.Elections+changes.VoteChanges+changes.Verdicts != 0 {
+func TestNoisyHostsDelayNoMasking(t *testing.T) {
+	for name, injectFault := range map[string]func(*node){
+		"pause": func(n *node) { n.pauseFor(2 * time.Second) },
+		"delay": func(n *node) { n.sendDelay = grayDelay },
+	} {
+		runOnPausingHosts(t, name, func(c *cluster, victim *node) {
+			injectFault(victim)
+			c.waitForReplacement(victim, 250*millisecond)
+		})
+	}
+}
+
+func TestOrdinaryPauseInAnOverloadCausesNoElection(t *testing.T) {
+	runInOverloadedCell(t, "350 ms", func(c *cluster, victim *node) {
+		victim.pauseFor(350 * millisecond)
+		if changes := c.watchChanges(1500 * millisecond); changes.Elections+changes.VoteChanges+changes.Verdicts != 0 {
 			failf("the pause caused %+v, expected no election, vote change or verdict", changes)
 		}
 	})
 }
 
-func TestFaultsAreMaskedOnPausingHosts(t *testing.T) {
-	runOnPausingHosts(t, "long pause", func(c *cluster, victim *node) {
+func TestFaultsAreMaskedInAnOverload(t *testing.T) {
+	runInOverloadedCell(t, "long pause", func(c *cluster, victim *node) {
 		victim.pauseFor(2 * time.Second)
 		c.waitForReplacement(victim, 650*millisecond)
 	})
-	runOnPausingHosts(t, "delay", func(c *cluster, victim *node) {
+	runInOverloadedCell(t, "delay", func(c *cluster, victim *node) {
 		victim.sendDelay = grayDelay
 		c.waitForReplacement(victim, 650*millisecond)
 	})
-	runOnPausingHosts(t, "kill", func(c *cluster, victim *node) {
+	runInOverloadedCell(t, "kill", func(c *cluster, victim *node) {
 		c.killAndDisconnect(victim)
 		c.waitForReplacement(victim, 400*millisecond)
 	})
-	runOnPausingHosts(t, "three nodes", func(c *cluster, _ *node) {
+	runInOverloadedCell(t, "three nodes", func(c *cluster, _ *node) {
 		for _, n := range c.nodes[:3] {
 			n.sendDelay = grayDelay
 		}
@@ -101,14 +138,14 @@ func TestShardsReturnLateToAPausedHost(t *testing.T) {
 	})
 }
 
-// The seed fixes the pauses. Verdicts on the tail depend on the schedule too, so their handovers are not counted.
-func TestNoisyHostsCauseNoTakeovers(t *testing.T) {
+// The seed fixes the pauses. Waiting out the longest of them would delay the slow node's writes by 500 ms.
+func TestNoisyHostsKeepASlowNodeMasked(t *testing.T) {
 	t.Parallel()
-	report, err := RunNoisyHosts(NoisyHostsConfig{Seed: 5, NodeCount: 9, MeanSteal: 0.1, RatePerNode: 100, Duration: 30 * time.Second})
+	report, err := RunNoisyHosts(NoisyHostsConfig{Seed: 5, NodeCount: 9, MeanSteal: 0.1, RatePerNode: 100, Duration: 30 * time.Second, Fault: NoisyDelay})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if report.Takeovers > 0 || report.FailedCount > 0 || report.Reasons["own_pauses_over_250ms"] == 0 {
-		t.Errorf("the report is %+v, expected pauses above 250 ms, no takeover and no failed call", report)
+	if report.FaultWriteP99 > 300*millisecond || report.FailedCount > 0 || report.EchoP999 < 100*millisecond {
+		t.Errorf("the report is %+v, expected a FaultWriteP99 of at most 300 ms, no failed call and an EchoP999 of at least 100 ms", report)
 	}
 }
