@@ -22,7 +22,9 @@ and a machine's share changes about every 3 minutes. The lengths of the pauses f
 3. **A verdict on the tail moved votes,** although the late machines change as their hosts' load does.
 4. **Shards returned after 4 to 16 s,** to a host that was still busy.
 
-## Fix
+## The losing design: waiting out the pauses
+
+Commits cc716b9e and c9473d09 have it. [The fix](#fix-masking-goes-first) keeps all of its rules but the first.
 
 | Change | Rule |
 |---|---|
@@ -35,7 +37,7 @@ and a machine's share changes about every 3 minutes. The lengths of the pauses f
 
 The first term is zero in a quiet cell, whatever a minority does. The second keeps bounded noise, such as long iterations, from excusing long pauses. The state is a few numbers per node.
 
-## What each step gained
+### What each step gained
 
 Per second and 300 nodes, with 11 to 28 seeds of a minute. The seeds' pauses differ between the rows, and one cell with three bad hosts decides a row's vote changes.
 
@@ -56,7 +58,7 @@ The 16 s and the rule on steal time followed. These rows meet the same pauses, i
 |---|---|---|---|---|---|
 | Before | 39 | 16 | 18 | 48 / 115 | 58; 69 |
 | Without those two rules | 3.9 | 0.3 | 7.2 | 57 / 159 | 8.8; 24 |
-| **Final** | **3.1** | **0.4** | **1.0** | 60 / 170 | 0; 0 |
+| **c9473d09** | **3.1** | **0.4** | **1.0** | 60 / 170 | 0; 0 |
 
 Both targets are narrowly missed in the long runs, which include a pause of over 5 s. The rules were chosen on these seeds.
 
@@ -67,10 +69,10 @@ Real processes on seven CPUs, one run each and before the last two rules, at `ad
 | 9 nodes paused by signals as in the model, 30 s | 95, now 0 | 50, now 0 | 48, now 0 | 41, now 51 |
 | 27 nodes and 1,000 shards into an overload, 27 s | 91, now 0 | 30, now 0 | 0 | 1,463, now 1,936 in the overload |
 
-The final build repeated the first row. 63 nodes with 2,400 shards and their clients on seven CPUs had no election in 22 s at 4,000 transfers/s.
+c9473d09 repeated the first row. 63 nodes with 2,400 shards and their clients on seven CPUs had no election in 22 s at 4,000 transfers/s.
 In 15 s at twice their capacity they had 42 elections and 20 vote changes.
 
-## Cost
+### Cost
 
 **A pause and the onset of a silent fault cannot be told apart before the pause ends.** So on such hosts one node that hangs, loses power or turns 800 ms slow delays its shards' writes for 500 ms instead of about 150,
 and the healthy p99.9 includes the pauses that takeovers used to mask. It stays below the echo's.
@@ -83,13 +85,47 @@ and the healthy p99.9 includes the pauses that takeovers used to mask. It stays 
 
 Quiet cells are unchanged. The simulator's four onsets of nine nodes repeat to the millisecond without noise and with `--noise 10ms`. With `--noise 30ms`, the first second of one slow node has a p99.9 of 130 ms instead of 90, and the other three are no slower.
 
-## What remains
+That breaks two conditions: one stalled node stays masked, and no gain may weaken the slow onset's figures. No limit of the wait met both them and the target.
+These rows are from `noisyhosts --count 7 --duration 3m --fault delay`, with the median seed's latencies in ms:
 
-- Leaders still leave a machine that becomes starved, and return later. Those handovers and all returns are 2.4 of the model's 3.1 elections per second. [It is worth that](starved-nodes.md).
-- With nine nodes per CPU, an overload still caused 94 pauses above 500 ms, and queues that passed for a slow network. Those caused the 42 elections and 20 vote changes.
-- A cell needs 2 to 4 s to learn of new noise. A pause in that time still causes takeovers.
+| Limit of the wait | Elections/s per 300 nodes | Vote changes/s | Write p99 / p99.9 in the first second of one 800 ms slow node | Healthy write p99.9 |
+|---|---|---|---|---|
+| 100 ms | 59.1 | 3.0 | 106 / 155 | 116 |
+| 250 ms | 18.5 | 0 | 244 / 271 | 139 |
+| 500 ms | 8.9 | 0 | 507 / 548 | 179 |
+
+On 300 real machines, in one run each on the same hosts, the healthy phase had 23.2 elections/s with a limit of 500 ms, 3.0 with 100 ms, and 7.8 before the change (in only 8 s).
+The cells' mean peak was 6 to 8 ms, so the ordinary pause was mostly zero, and those differences are the hosts' noise. The wait had a sure cost, and no shown gain on real hosts.
+
+## Fix: masking goes first
+
+| Change | Rule |
+|---|---|
+| The ordinary pause delays a takeover or a verdict of Down only in an overloaded cell | Most reachable nodes have left requests queued for a tenth of the recent time, within the last 2 s. The headers already report that share |
+| The later return also applies after a second change of leader | The preferred leader need not be the previous one |
+
+The backlog after one node's pause is a minority's, and the model's noisy cells report none. CPU use cannot serve: it was about 20% on seven overloaded nodes that shared three CPUs.
+The counters of the pauses' lengths and of the ordinary pause served the losing design, and are gone.
+
+The same command and pauses:
+
+| Build | Elections/s | Takeovers; returns | Vote changes/s | Write p99 / p99.9 with the slow node | Healthy write p99.9 |
+|---|---|---|---|---|---|
+| Before both designs (c1899175) | 69.9 | 38.5; 29.2 | 21.9 | 113 / 132 | 109 |
+| No wait for noise | 33.4 | 24.5; 7.7 | 3.0 | 105 / 147 | 104 |
+| **And the later return after a second change** | **25.8** | 21.0; 3.8 | **3.0** | **108 / 129** | 95 |
+| Rejected: returns after 10 minutes instead of 2 | 22.7 | 21.0; 0.8 | 3.0 | 111 / 157 | 95 |
+
+The last row only moves the returns beyond the end of the run.
+
+## What stands in the way of 3 elections per second
+
+- **The takeovers that masking requires.** The model's machines pause for over 100 ms 20 times per second and 300 nodes, and for over 250 ms 2.4 times. A pause of a leader that outlasts the stall timeout costs an election for each of its busy shards.
+  Even with hardly any returns there are 21 takeovers per second. Only a longer wait avoids them, and it adds its length to every silent fault's latency.
+- A silence of over 500 ms is a sustained fault, which moves votes. The model has 0.4 such pauses per second.
+- With nine nodes per CPU, an overload caused 94 pauses above 500 ms, and queues that passed for a slow network.
+- A cell needs 2 to 4 s to learn of new noise, and a few iterations to report a backlog. A pause in that time causes takeovers.
 
 ## Tests
 
-`noisy_hosts_test.go` has the scripted schedules, `pauses_test.go` the rules, and `pause_mutants_test.go` six mutants.
-The independent check needs a takeover among its short pauses, which a noisy cell waits out. It now adds pauses of 1 s if it has counted none.
+`noisy_hosts_test.go` has the scripted schedules, `pauses_test.go` the rules, and `pause_mutants_test.go` nine mutants.

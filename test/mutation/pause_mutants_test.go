@@ -32,6 +32,10 @@ func init() {
 			original: "pause <= maxExcusedPause", replacement: "true",
 		},
 		mutant{
+			name: "second_takeover_ends_the_return_delay", file: "core/planner/leader.go", testPackage: simPackage, testName: "TestShardReturnsLateAfterASecondTakeover",
+			original: " && designated.id != s.intended[0] {", replacement: " {",
+		},
+		mutant{
 			name: "steal_passes_for_a_tail_fault", file: "core/health/tail.go", testPackage: healthPackage, testName: "TestStallsThatStealExplainsAreNoFault",
 			original: " && !m.isLateByHost()",
 		},

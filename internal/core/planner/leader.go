@@ -110,14 +110,17 @@ func (s *shardPlan) computeReturnDelay(replaced *member) time.Duration {
 	return firstReturnDelay
 }
 
-// computeReturnTime returns when the shard may return to the leader that this one replaced. Among machines that their hosts
-// pause, one that was late is likely to be late again for minutes, and each attempt costs two elections.
-func (s *shardPlan) computeReturnTime(replaced *member) time.Duration {
-	returnAt := s.state.leadingSince + s.computeReturnDelay(replaced)
-	if replaced.verdict.FollowsShutdown {
+// computeReturnTime returns when the shard may return to designated. Among machines that their hosts pause, one that was late
+// is likely to be late again for minutes, and each attempt costs two elections. The shard may have had other leaders since it left.
+func (s *shardPlan) computeReturnTime(designated *member) (returnAt time.Duration) {
+	isReplaced := designated.id == s.view.PreviousLeader
+	if isReplaced {
+		returnAt = s.state.leadingSince + s.computeReturnDelay(designated)
+	}
+	if designated.verdict.FollowsShutdown || !isReplaced && designated.id != s.intended[0] {
 		return returnAt
 	}
-	return max(returnAt, max(s.state.leadingSince, replaced.verdict.Since)+returnDelayPerPause*s.monitor.GetOrdinaryPause())
+	return max(returnAt, max(s.state.leadingSince, designated.verdict.Since)+returnDelayPerPause*s.monitor.GetOrdinaryPause())
 }
 
 // isReturnPending reports that a replaced member is joining again or is about to, or that the limit on changes delays a replica's move.
@@ -133,8 +136,8 @@ func (s *shardPlan) planHandoverToDesignated(designated *member) Action {
 		return Action{}
 	}
 	// A leader that was replaced for one short stall gets no verdict, and stalls come in bursts.
-	isStraightBack := designated.id == s.view.PreviousLeader && s.view.Table.Epoch == s.state.firstEpoch
-	if isStraightBack && s.suppressUntil(changeLeadership, designated.id, s.computeReturnTime(designated)) {
+	isReturn := designated.id != s.self && s.view.PreviousLeader != 0 && s.view.Table.Epoch == s.state.firstEpoch
+	if isReturn && s.suppressUntil(changeLeadership, designated.id, s.computeReturnTime(designated)) {
 		return Action{}
 	}
 	self, level := findMember(s.members, s.self), optional
@@ -148,7 +151,7 @@ func (s *shardPlan) planHandoverToDesignated(designated *member) Action {
 	if level == optional && s.isReturnPending() || !s.admitHandover(designated, level) {
 		return Action{}
 	}
-	if isStraightBack {
+	if isReturn && designated.id == s.view.PreviousLeader {
 		s.history.leadership.AddPenalty(s.now)
 		s.histories[s.view.ID] = s.history
 	}

@@ -138,6 +138,19 @@ func TestShardsReturnLateToAPausedHost(t *testing.T) {
 	})
 }
 
+func TestShardReturnsLateAfterASecondTakeover(t *testing.T) {
+	runOnPausingHosts(t, "800 ms twice", func(c *cluster, victim *node) {
+		for range 2 {
+			c.findFirstLeader().pauseFor(800 * millisecond)
+			c.runFor(time.Second)
+		}
+		c.runFor(25 * time.Second)
+		if count := c.countLedShards(victim); count != 0 {
+			failf("%s leads %d shards 25 s after the pauses, expected 0", victim.name, count)
+		}
+	})
+}
+
 // The seed fixes the pauses. Waiting out the longest of them would delay the slow node's writes by 500 ms.
 func TestNoisyHostsKeepASlowNodeMasked(t *testing.T) {
 	t.Parallel()
