@@ -113,10 +113,10 @@ The same command and pauses:
 |---|---|---|---|---|---|
 | Before both designs (c1899175) | 69.9 | 38.5; 29.2 | 21.9 | 113 / 132 | 109 |
 | No wait for noise | 33.4 | 24.5; 7.7 | 3.0 | 105 / 147 | 104 |
-| **And the later return after a second change** | **25.8** | 21.0; 3.8 | **3.0** | **108 / 129** | 95 |
+| **And the later return after a second change** | **25.8** | 20.9; 4.0 | **3.0** | **108 / 151** | 94 |
 | Rejected: returns after 10 minutes instead of 2 | 22.7 | 21.0; 0.8 | 3.0 | 111 / 157 | 95 |
 
-The last row only moves the returns beyond the end of the run.
+The last row only moves the returns beyond the end of the run. The p99.9 of one second is about its slowest write: a prototype of the bold row gave 129 ms.
 
 ## What stands in the way of 3 elections per second
 
