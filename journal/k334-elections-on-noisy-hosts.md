@@ -118,6 +118,17 @@ The same command and pauses:
 
 The last row only moves the returns beyond the end of the run. The p99.9 of one second is about its slowest write: a prototype of the bold row gave 129 ms.
 
+Takeovers of real processes during 6 s of overload, in one run each on a machine that other work kept busy:
+
+| Case | Without any wait | With the wait | The losing design |
+|---|---|---|---|
+| `scenario limits 1` | 83 | 0 | |
+| `scenario limits 6` | 25 | 0 | |
+| 27 nodes and 1,000 shards on five CPUs | | 3 | 7 |
+
+Outside the overload, `limits 1` still had 17 takeovers. Its nodes share three CPUs, and pause without a backlog as on a noisy host.
+A pause of the whole machine can also leave most nodes with a brief backlog at half the capacity, which then starts the wait for 2 s.
+
 ## What stands in the way of 3 elections per second
 
 - **The takeovers that masking requires.** The model's machines pause for over 100 ms 20 times per second and 300 nodes, and for over 250 ms 2.4 times. A pause of a leader that outlasts the stall timeout costs an election for each of its busy shards.
