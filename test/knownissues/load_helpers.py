@@ -1,4 +1,4 @@
-"""Helpers that run phased_load.go against a cluster and read the nodes' metrics."""
+"""Helpers that run `wqkv bench` against a cluster."""
 
 import json
 import subprocess
