@@ -45,6 +45,6 @@ Latencies are in ms, and a failed operation counts as 5 s. "Generators" is the w
 | The first run's | 730; 2,867 and 1,049 | 12,278; 28,500 |
 | The same with [K431](k431-searches-saturate-small-machines.md), as an experiment | 82; 1,327 and 183 | 11,404; 12,200 |
 
-So the first guess, that the new windows had caused it, was wrong. The runs with `23081db7` and K431 had 6 million keys. The rest was [K437](README.md#overload), which a simulation with 400 routers then reproduced.
+So the first guess, that the new windows had caused it, was wrong. The runs with `23081db7` and K431 had 6 million keys. The rest was [K437](k437-copies-in-large-clusters.md), which a simulation with 400 routers then reproduced.
 
 One further run is void. It began while the previous cluster was still ending, 34 generators connected to that one and loaded no keys, and the others counted those keys as missing. `largerun report` called it inconclusive. Wait for every node to end between two runs.
