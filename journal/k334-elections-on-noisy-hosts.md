@@ -117,6 +117,7 @@ The same command and pauses:
 | Rejected: returns after 10 minutes instead of 2 | 22.7 | 21.0; 0.8 | 3.0 | 111 / 157 | 95 |
 
 The last row only moves the returns beyond the end of the run. The p99.9 of one second is about its slowest write: a prototype of the bold row gave 129 ms.
+With 42 seeds of 20 s, the median seed's p99 / p99.9 with the slow node is 113 / 145 ms, against 111 / 139 before both designs. The worst seed's is 207 / 276, against 158 / 235.
 
 Takeovers of real processes during 6 s of overload, in one run each on a machine that other work kept busy:
 
