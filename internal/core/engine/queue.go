@@ -95,6 +95,7 @@ type requestQueue struct {
 	// startedWeight is counted since SetTime.
 	startedWeight int
 	limit         iterationLimit
+	newWork       pendingLimit
 	bodyChunk     []byte
 }
 
@@ -110,9 +111,9 @@ func (e *Engine) Submit(request Request) {
 		q.limit.noteRequest(request.Deadline, now)
 	}
 	switch {
-	case q.queuedCount == 0 && q.startedWeight < q.limit.weight:
+	case q.queuedCount == 0 && q.canStart(class, q.limit.weight):
 		weight := request.getWeight()
-		q.startedWeight += weight + request.getCausedWeight()
+		q.noteStart(class, weight+request.getCausedWeight())
 		queue.throughput.AddCompletion(weight, now)
 		e.routeRequest(&request)
 	case !queue.HasShare(request.Client, e.getQueueLimit(class)):
@@ -126,6 +127,18 @@ func (e *Engine) Submit(request Request) {
 		queue.Quantum = writeWeight
 		queue.Push(request.Client, queuedRequest{request, weight, now}, weight, now)
 		q.queuedCount++
+	}
+}
+
+// canStart reports whether this iteration, which may start maxWeight, has room for a request of class.
+func (q *requestQueue) canStart(class requestClass, maxWeight int) bool {
+	return q.startedWeight < maxWeight && (class != classNew || q.newWork.remainingWeight > 0)
+}
+
+func (q *requestQueue) noteStart(class requestClass, weight int) {
+	q.startedWeight += weight
+	if class == classNew {
+		q.newWork.remainingWeight -= weight
 	}
 }
 
@@ -186,7 +199,7 @@ func (q *requestQueue) computeReservedWeight(class requestClass, maxWeight int) 
 
 // startClass starts requests of class until the iteration has started maxWeight.
 func (e *Engine) startClass(class requestClass, maxWeight int) {
-	for !e.queue.classes[class].IsEmpty() && e.queue.startedWeight < maxWeight {
+	for !e.queue.classes[class].IsEmpty() && e.queue.canStart(class, maxWeight) {
 		requests := e.popRequests(class, maxWeight)
 		for index := range requests {
 			e.routeRequest(&requests[index])
@@ -200,7 +213,7 @@ func (e *Engine) startClass(class requestClass, maxWeight int) {
 func (e *Engine) popRequests(class requestClass, maxWeight int) []Request {
 	q, requests, now := &e.queue, e.scratch.requests[:0], e.now.Monotonic
 	queue := &q.classes[class]
-	for len(requests) < PrefetchGroupSize && !queue.IsEmpty() && q.startedWeight < maxWeight {
+	for len(requests) < PrefetchGroupSize && !queue.IsEmpty() && q.canStart(class, maxWeight) {
 		queued, isCongested := queue.Pop(now)
 		q.queuedCount--
 		isExpired := class != classBegun && queued.isExpired(now)
@@ -214,7 +227,7 @@ func (e *Engine) popRequests(class requestClass, maxWeight int) []Request {
 		if isCongested {
 			queued.Ticket |= congestedBit
 		}
-		q.startedWeight += queued.weight + queued.getCausedWeight()
+		q.noteStart(class, queued.weight+queued.getCausedWeight())
 		queue.throughput.AddCompletion(queued.weight, now)
 		e.PrefetchRequest(queued.Shard, command.PeekKind(queued.Body).IsRead())
 		requests = append(requests, queued.Request)
@@ -234,6 +247,9 @@ func (e *Engine) respond(ticket Ticket, result *command.Result) {
 		ticket = e.finishLargeWrite(ticket, result)
 	} else if ticket == e.largeWrites.timedTicket {
 		e.largeWrites.finishTimedWrite(result, e.now.Monotonic)
+	}
+	if result.Status.IsDefinite() {
+		e.queue.newWork.answers.AddCompletion(writeWeight, e.now.Monotonic)
 	}
 	wasCongested := result.IsCongested
 	result.IsCongested = wasCongested || ticket&congestedBit != 0
