@@ -13,16 +13,6 @@ func init() {
 		added.testPackage = "router/core"
 		mutants = append(mutants, added)
 	}
-	const limit = "core/engine/pending_limit.go"
-	for _, added := range []mutant{
-		{name: "unanswered_requests_rise_at_once", original: "elapsed >= minBusyIteration", replacement: "false", testName: "TestOnlyABusyNodeLimitsTheRiseOfItsUnansweredRequests"},
-		{name: "idle_node_limits_unanswered_requests", original: "elapsed >= minBusyIteration", replacement: "true", testName: "TestOnlyABusyNodeLimitsTheRiseOfItsUnansweredRequests"},
-		{name: "steady_unanswered_requests_stay_limited", original: "int(l.meanWeight)+rise", replacement: "rise", testName: "TestSteadyUnansweredRequestsLimitNoNewWork"},
-	} {
-		added.file = limit
-		added.testPackage = "core/engine"
-		mutants = append(mutants, added)
-	}
 	mutants = append(mutants, mutant{
 		name: "wait_for_a_reserve_counts_from_the_first_attempt", file: "core/replica/election.go",
 		original: "r.env.Now+shardpolicy.MaxReserveLatency", replacement: "r.election.firstAttemptAt+shardpolicy.MaxReserveLatency",

@@ -71,7 +71,6 @@ func New(config Config, host Host, restored *Restored, now Time) *Engine {
 	e := &Engine{self: config.Self, bootID: config.BootID, options: config.Options, host: host, credits: config.CreditCarrier, now: now}
 	random := rand.New(rand.NewPCG(config.BootID, uint64(config.Self)))
 	e.queue.limit = buildIterationLimit(config.Options.MaxIterationWeight)
-	e.queue.newWork.remainingWeight = config.Options.MaxIterationWeight
 	e.env.Payments.MaxSteps = config.Options.MaxPaymentSteps
 	e.env.Host, e.env.Secret = (*replicaHost)(e), config.Secret
 	e.env.Env = replica.Env{
@@ -103,7 +102,6 @@ func New(config Config, host Host, restored *Restored, now Time) *Engine {
 // SetTime starts an iteration.
 func (e *Engine) SetTime(now Time) {
 	e.queue.limit.noteIteration(e.queue.startedWeight, now.Monotonic-e.now.Monotonic)
-	e.queue.newWork.startIteration(e.env.PendingWeight, e.options.MaxIterationWeight, now.Monotonic-e.now.Monotonic)
 	e.now, e.env.Now, e.queue.startedWeight = now, now.Monotonic, 0
 	e.monitor.NoteIteration(now.Monotonic, e.wakeAt)
 }

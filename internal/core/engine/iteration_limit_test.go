@@ -27,20 +27,3 @@ func TestLongIterationsShrinkOnlyForShortTimeouts(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyABusyNodeLimitsTheRiseOfItsUnansweredRequests(t *testing.T) {
-	t.Parallel()
-	const maxWriteCount = 160
-	for iterationDuration, expected := range map[time.Duration]int{time.Millisecond: maxWriteCount, 10 * time.Millisecond: maxWriteCount / 16} {
-		c := startCluster(t, func(options *engine.Options) { options.MaxIterationWeight = 4 * maxWriteCount })
-		c.setDiskStalls(true)
-		for range 4 {
-			c.Now += iterationDuration
-			c.stepAll()
-			c.queueWrites(1, maxWriteCount, 0)
-		}
-		if startedCount := c.nodes[1].engine.GetIterationWeight() / 4; startedCount != expected {
-			t.Errorf("the fourth iteration of %v starts %d writes, expected %d", iterationDuration, startedCount, expected)
-		}
-	}
-}

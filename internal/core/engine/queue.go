@@ -95,7 +95,6 @@ type requestQueue struct {
 	// startedWeight is counted since SetTime.
 	startedWeight int
 	limit         iterationLimit
-	newWork       pendingLimit
 	bodyChunk     []byte
 }
 
@@ -111,9 +110,9 @@ func (e *Engine) Submit(request Request) {
 		q.limit.noteRequest(request.Deadline, now)
 	}
 	switch {
-	case q.queuedCount == 0 && q.canStart(class, q.limit.weight):
+	case q.queuedCount == 0 && q.startedWeight < q.limit.weight:
 		weight := request.getWeight()
-		q.noteStart(class, weight+request.getCausedWeight())
+		q.startedWeight += weight + request.getCausedWeight()
 		queue.throughput.AddCompletion(weight, now)
 		e.routeRequest(&request)
 	case !queue.HasShare(request.Client, e.getQueueLimit(class)):
@@ -127,18 +126,6 @@ func (e *Engine) Submit(request Request) {
 		queue.Quantum = writeWeight
 		queue.Push(request.Client, queuedRequest{request, weight, now}, weight, now)
 		q.queuedCount++
-	}
-}
-
-// canStart reports whether this iteration, which may start maxWeight, has room for a request of class.
-func (q *requestQueue) canStart(class requestClass, maxWeight int) bool {
-	return q.startedWeight < maxWeight && (class != classNew || q.newWork.remainingWeight > 0)
-}
-
-func (q *requestQueue) noteStart(class requestClass, weight int) {
-	q.startedWeight += weight
-	if class == classNew {
-		q.newWork.remainingWeight -= weight
 	}
 }
 
@@ -199,7 +186,7 @@ func (q *requestQueue) computeReservedWeight(class requestClass, maxWeight int) 
 
 // startClass starts requests of class until the iteration has started maxWeight.
 func (e *Engine) startClass(class requestClass, maxWeight int) {
-	for !e.queue.classes[class].IsEmpty() && e.queue.canStart(class, maxWeight) {
+	for !e.queue.classes[class].IsEmpty() && e.queue.startedWeight < maxWeight {
 		requests := e.popRequests(class, maxWeight)
 		for index := range requests {
 			e.routeRequest(&requests[index])
@@ -213,7 +200,7 @@ func (e *Engine) startClass(class requestClass, maxWeight int) {
 func (e *Engine) popRequests(class requestClass, maxWeight int) []Request {
 	q, requests, now := &e.queue, e.scratch.requests[:0], e.now.Monotonic
 	queue := &q.classes[class]
-	for len(requests) < PrefetchGroupSize && !queue.IsEmpty() && q.canStart(class, maxWeight) {
+	for len(requests) < PrefetchGroupSize && !queue.IsEmpty() && q.startedWeight < maxWeight {
 		queued, isCongested := queue.Pop(now)
 		q.queuedCount--
 		isExpired := class != classBegun && queued.isExpired(now)
@@ -227,7 +214,7 @@ func (e *Engine) popRequests(class requestClass, maxWeight int) []Request {
 		if isCongested {
 			queued.Ticket |= congestedBit
 		}
-		q.noteStart(class, queued.weight+queued.getCausedWeight())
+		q.startedWeight += queued.weight + queued.getCausedWeight()
 		queue.throughput.AddCompletion(queued.weight, now)
 		e.PrefetchRequest(queued.Shard, command.PeekKind(queued.Body).IsRead())
 		requests = append(requests, queued.Request)
@@ -247,9 +234,6 @@ func (e *Engine) respond(ticket Ticket, result *command.Result) {
 		ticket = e.finishLargeWrite(ticket, result)
 	} else if ticket == e.largeWrites.timedTicket {
 		e.largeWrites.finishTimedWrite(result, e.now.Monotonic)
-	}
-	if result.Status.IsDefinite() {
-		e.queue.newWork.answers.AddCompletion(writeWeight, e.now.Monotonic)
 	}
 	wasCongested := result.IsCongested
 	result.IsCongested = wasCongested || ticket&congestedBit != 0
