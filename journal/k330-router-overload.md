@@ -49,7 +49,7 @@ On the final build, the first script gave 34,238 transfers/s during the overload
 - **Polling every old operation at an eighth of its age** raised the slowest call of `onset-3-of-9` from 973 to 1,046 ms. It now applies only beside a congested node.
 - **A starved router that marks its own results.** Starvation by other processes would close every window for good. Dropped.
 - **Exempting a copy from the budget if its target is not silent.** Busy nodes are silent in turn: the first second at ten times the capacity fell from 30% to 2% in the simulator.
-- **A budget for every second copy of a write** raised that second from 30% to 73%, but delays a takeover when the successor is slow too. It applies only while most nodes are silent, which gives 48%.
+- **A budget for every second copy of a write** raised that second from 30% to 73%, but delays a takeover when the successor is slow too. Only while most nodes are silent, it gave 48%. [One budget per router](k330-overload-onset.md) has replaced it.
 - **Refusing the onset's burst at an eighth of its timeout** made over 1% of the refusals slow. It is a quarter, and up to a half of a long timeout.
 - **Doubling a refusing window after 300 ms without a congested round** overshot while results were flowing. It doubles only without any result.
 - **Ticks that stop when no operation is left.** A queue with only the entries of ended operations then refused everything for a second.

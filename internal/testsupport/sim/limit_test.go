@@ -28,9 +28,9 @@ func runLimitOrFail(t *testing.T, config LimitConfig) *LimitReport {
 	return &report
 }
 
-// The limits separate a collapse from the effect of a changed schedule. bench/scenario has the targets.
+// The limits are about ten points below the results, which a changed schedule moves by a few. bench/scenario has the targets.
 func TestOverloadByManyClientsDoesNotCollapse(t *testing.T) {
-	const minGoodputPercent = 65
+	const minLaterPercent = 90
 	shortTimeout := newQuickLimitConfig(SpreadTransfers, 2.5, 16)
 	shortTimeout.Timeout, shortTimeout.After = 150*millisecond, 1500*millisecond
 	manyClients := newQuickLimitConfig(SpreadTransfers, 2.5, 256)
@@ -38,21 +38,21 @@ func TestOverloadByManyClientsDoesNotCollapse(t *testing.T) {
 	manyShards := newQuickLimitConfig(SpreadTransfers, 2.5, 16)
 	manyShards.ShardCount, manyShards.SharedCPUCount, manyShards.CostScale = 1024, 0, 40
 	for name, test := range map[string]struct {
-		config            LimitConfig
-		maxTimeoutPercent int
+		config                             LimitConfig
+		minFirstPercent, maxTimeoutPercent int
 	}{
-		"holds":         {newQuickLimitConfig(SpreadHolds, 2.5, 32), 2},
-		"payments":      {newQuickLimitConfig(SpreadPayments, 2.5, 32), 2},
-		"short timeout": {shortTimeout, 10},
-		"many clients":  {manyClients, 2},
-		"many shards":   {manyShards, 2},
+		"holds":         {newQuickLimitConfig(SpreadHolds, 2.5, 32), 75, 1},
+		"payments":      {newQuickLimitConfig(SpreadPayments, 2.5, 32), 75, 1},
+		"short timeout": {shortTimeout, 65, 7},
+		"many clients":  {manyClients, 75, 1},
+		"many shards":   {manyShards, 75, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			report := runLimitOrFail(t, test.config)
 			percents := report.ListGoodputPercents(time.Second)
-			if slices.Min(percents[1:]) < minGoodputPercent {
-				t.Errorf("the goodput per second is %.0f%% of the capacity, expected at least %d%% after the first", percents, minGoodputPercent)
+			if percents[0] < float64(test.minFirstPercent) || slices.Min(percents[1:]) < minLaterPercent {
+				t.Errorf("the goodput per second is %.0f%% of the capacity, expected at least %d%% and then %d%%", percents, test.minFirstPercent, minLaterPercent)
 			}
 			_, timeoutCount, errorCount := report.CountFailures()
 			offeredCount := report.Heavy.Summarize(0, test.config.Duration).OfferedCount
