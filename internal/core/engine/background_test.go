@@ -155,3 +155,20 @@ func TestExportsAreChargedToTheBudget(t *testing.T) {
 		t.Fatalf("the second part waits for %v, expected 100 ms at 0.04 cores", delay)
 	}
 }
+
+// K438: the empty flushes of an idle node counted as writes, so its budget stayed at that of a busy one.
+func TestIdleNodeHasTheIdleBudget(t *testing.T) {
+	t.Parallel()
+	const sampleInterval = 50 * time.Millisecond
+	c := startCluster(t)
+	c.Advance(3 * time.Second)
+	for index := range 100 {
+		c.nodes[1].engine.RequestFlush()
+		c.Advance(sampleInterval)
+		c.nodes[1].engine.AddLoopSample(admission.LoopSample{Duration: sampleInterval, WaitTime: sampleInterval / 10, ThreadCount: 1})
+		cores := c.nodes[1].engine.GetBackgroundCores()
+		if cores < 1 {
+			t.Fatalf("the budget is %.2f cores at sample %d, expected at least 1", cores, index)
+		}
+	}
+}
