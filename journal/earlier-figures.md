@@ -108,3 +108,36 @@ A closed loop reached 2.85 million operations/s, 83% of the rate per machine on 
 With 300 nodes on one machine and 1% of them dead, `init` took 10 to 13 s and `status` 1.1 to 1.4 s, once 7 s.
 
 [The journal](second-release-runs.md) has earlier runs of transfers, the proxy and backups.
+
+## Before the limit cases
+
+Saturation on one machine, with `906fecc` and `--rate 0 --concurrency 16384 --duration 6s`:
+
+| Load | Figure | `ef65440` | `906fecc` | Target |
+|---|---|---|---|---|
+| Saturation | Million/s | 1.84, 2.02, 1.96 | **1.76, 1.78, 1.75** | Twice |
+| | Server CPU | 5.6, 5.3, 5.4 | **6.3, 6.1, 6.0** | 0.65 times |
+| | CPU of the client and the generator | 6.8, 6.4, 6.5 | **4.3, 4.0, 4.1** | 3 |
+
+Write p99 of the same commits. [The generator's pinning](late-generator.md) explains the last row.
+
+| Operations/s | `ef65440` | `906fecc` |
+|---|---|---|
+| 750,000 | 15.0, 9.7, 11.3 | 13.7, 11.5, 18.6 |
+| 750,000, with the generator of `ef65440` | | 11.8, 12.2, 13.8 |
+| 750,000, with `CPUS_PER_NODE=3`, which leaves the generator 11 | 9.8, 8.6, 8.9 | **60, 34, 43** |
+
+Large writes with `4d0fbae`:
+
+| Case | Result |
+|---|---|
+| `large-writes-1`, `-8` and `-64`: a light client's write p99 beside saturating writers, as a multiple of its 2.2 to 3.5 alone | 1 KiB: 4.1, 4.2, **6.0**. 8 KiB: 3.5, 2.7, **7.5**. 64 KiB: 4.7, **5.7**, 3.5. The target is 5. The large writers get 14 to 35 MiB/s, and up to 5 of their operations are refused |
+
+Overload by four clients, with `906fecc`. One run of `go run -C bench ./scenario --server-cpus 0-2 --multiples 2.5 overload-from-one overload-to-one`: seven nodes on three CPUs get 2.5 times their saturation. The target is a goodput of 90% of saturation in every second.
+
+| Transfers | Saturation, per second | Goodput; in the worst second | Normal latency after |
+|---|---|---|---|
+| From one account | 70,000 | 74%; **64%** | 0.9 s |
+| To one account | 53,000 | 85%; **73%** | **1.7 s** |
+
+The excess was refused within 0.1 ms at p99, and a light client had no failure. With one destination, **592** transfers failed at 0.8 times saturation.
