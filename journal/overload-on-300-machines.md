@@ -48,3 +48,7 @@ Latencies are in ms, and a failed operation counts as 5 s. "Generators" is the w
 So the first guess, that the new windows had caused it, was wrong. The runs with `23081db7` and K431 had 6 million keys. The rest was [K437](k437-copies-in-large-clusters.md), which a simulation with 400 routers then reproduced.
 
 One further run is void. It began while the previous cluster was still ending, 34 generators connected to that one and loaded no keys, and the others counted those keys as missing. `largerun report` called it inconclusive. Wait for every node to end between two runs.
+
+## The second run's question
+
+Do K431 and K437 end the failures of the onset on machines, whose handshakes, tunnels and CPU quotas the simulator lacks? With generators of four cores, at what rate does the cluster itself double its write p99?
