@@ -103,6 +103,8 @@ Bugs:
 - [K126](k126-replace-waits-for-suppression.md): `node replace` waited on suppressed changes.
 - [K200](k200-verdict-flipped-without-a-frame.md): A silent peer flipped between down and healthy.
 - [K217](k217-node-add-waited-after-restart.md): After a restart, `node add` waited for minutes without a reason.
+- [k334-elections-on-noisy-hosts](k334-elections-on-noisy-hosts.md): Healthy clusters replaced their leaders constantly (K334, K226).
+- [wait-for-reserves](wait-for-reserves.md): A candidate stopped waiting for a reserve too soon.
 
 ## Recovery and old disks
 
@@ -395,6 +397,7 @@ Bugs:
 - [k379-half-closed-requests](k379-half-closed-requests.md): K379. A healthy node answers 503 to a caller that half-closes.
 - [k380-json-pages-and-watch-headers](k380-json-pages-and-watch-headers.md): K380. A JSON page exceeds 4 MiB, and a JSON `Watch` ignores its headers.
 - [k404-closed-watch-keeps-its-slot](k404-closed-watch-keeps-its-slot.md): K404. A closed JSON `Watch` keeps its slot.
+- [k430-reset-of-idle-stream](k430-reset-of-idle-stream.md): K430. A grpcio call with a short deadline closed its connection.
 
 ## Overload
 
@@ -414,6 +417,22 @@ Bugs:
 - [K18](k18-gateway-overload.md): Overload through a gateway.
 - [K75](k75-slow-shard-refused-resends.md): A slow shard refused writes far below 16,384 in flight.
 - [K76](k76-batch-get-overload.md): Overloaded `BatchGet` completed no call.
+- [k18-read-ahead](k18-read-ahead.md): K18 and K19. Reading ahead, and cheaper refusals (partly fixed).
+- [k227-marked-shard-refused-reads](k227-marked-shard-refused-reads.md): K227. A marked shard refused the reads of its popular key.
+- [k330-debits-starve-credits](k330-debits-starve-credits.md): K330, K335. New debits starved the credits that would finish them.
+- [k330-overload-onset](k330-overload-onset.md): K330. The first second of an overload.
+- [k330-router-overload](k330-router-overload.md): K330, K331, K335. Routers added load to an overload.
+- [k331-node-deadlines](k331-node-deadlines.md): K331. An overloaded node worked for callers that had left.
+- [k332-abandoned-turns](k332-abandoned-turns.md): K332. After one delay, the `Update`s of a key failed for as long as the load lasted.
+- [k333-background-cpu](k333-background-cpu.md): K333. Feed consumers that catch up starve the event loop.
+- [k336-large-write-pacing](k336-large-write-pacing.md): K336. Large writes raise a light client's write p99.
+- [k427-payments-collapse](k427-payments-collapse.md): K427. An overload by payments of accounts stopped all of them.
+- [k431-searches-saturate-small-machines](k431-searches-saturate-small-machines.md): K431. Searches and pings saturated small machines in a slow onset.
+- [k435-slow-quorum-taken-for-overload](k435-slow-quorum-taken-for-overload.md): K435. A slow network or disk was taken for an overload.
+- [k436-paced-large-writes-refused](k436-paced-large-writes-refused.md): K436. The pacing refused an ordinary load of large writes.
+- [k437-copies-in-large-clusters](k437-copies-in-large-clusters.md): K437. Copies of writes saturated the cells of a large cluster.
+- [k438-idle-node-has-no-idle-budget](k438-idle-node-has-no-idle-budget.md): K438. An idle cluster paced its exports like a busy one.
+- [overload-on-300-machines](overload-on-300-machines.md): The peak as transfers, and overloads, on 300 machines.
 
 ## CPU time and latency
 
@@ -434,6 +453,8 @@ Bugs:
 - [per-shard-cost](per-shard-cost.md): Why CPU time grew with the number of shards. *(reverted)*
 - [server-cpu-per-entry](server-cpu-per-entry.md): What each log entry costs the servers. *(reverted)*
 - [near-the-echo](near-the-echo.md): How far a read is from a bare echo on 63 machines. *(reverted)*
+- [late-generator](late-generator.md): Why the generator was late on CPUs of its own.
+- [saturation-after-admission](saturation-after-admission.md): Saturation and the tail on one machine, after the admission work.
 
 ## Membership, upgrades and operation
 
@@ -532,6 +553,8 @@ Bugs:
 - [tests-on-a-starved-machine](tests-on-a-starved-machine.md): Which tests failed on oversubscribed CPUs, and why.
 - [k390-ci-fills-the-disk](k390-ci-fills-the-disk.md): K390. A run of CI fills the disk.
 - [k391-tests-fail-by-chance](k391-tests-fail-by-chance.md): K391. `node add` meets a reset connection, and other failures by chance.
+- [k426-feed-stopped-before-its-cursor](k426-feed-stopped-before-its-cursor.md): K426. The independent check stops a feed between a change and its cursor.
+- [limit-cases](limit-cases.md): Measuring the limits with many clients.
 
 ## Independent checks and reviews
 

@@ -35,4 +35,4 @@ Small members got as many as large ones once a write was 300 ms old. **The refus
 **Cost.** A write whose first copy came before the takeover finds the new leader later. When a seventh of 300 modelled leaders fall silent, write p99 is 66 to 72 ms. A transfer to a shard that is down fails after 2 s, not 0.2 s.
 **Rejected:** keeping reads from weak members too. The strong followers then saturated, and 27 operations failed in place of 1.
 
-`fan_in_test.go` has the tests. The first second still has a write p99 of 0.8 to 3 s. This has not yet run on machines.
+`fan_in_test.go` has the tests. The first second still has a write p99 of 0.8 to 3 s. **On machines the onset still fails,** so K437 stays open: [the second run](overload-on-300-machines.md#the-onset-under-transfers-is-not-fixed-k437) has the figures and the leads.

@@ -6,6 +6,10 @@ The [README](../README.md#known-issues) has one row and one expected-failure tes
 
 **K319, suspected.** In the run of `016ca21` on 1,000 machines, one balance differed. It was probably a race in the benchmark, which is unproven. Only another run of that size, with `--record-deltas`, can say.
 
+**K437.** The failures of transfers in a slow onset show only [on 300 machines](overload-on-300-machines.md#the-onset-under-transfers-is-not-fixed-k437). A simulation of three cells reproduced failures, but their fix did not end the real ones.
+
+**K335, in part.** Faults near saturation no longer start a collapse. Once the filters exceed their memory, each new keyed write reads the disk, and the excess is refused or times out. `bench/archive/run.py cold` measures it, and no change was tried.
+
 **Seed 318643, not explained.** A shard's tails of outcomes reach 24,585 bytes, where the oracle of K341 allows 24,576 for a limit of 2 KiB. The leader counts only applied outcomes, and the oracle allows 8 KiB for each tail's unapplied ones, which is an estimate.
 Whether that allowance or the admission is wrong has not been traced. The oracle is unchanged.
 
@@ -27,7 +31,7 @@ Whether that allowance or the admission is wrong has not been traced. The oracle
 | K375, false statements of the status | Fixed by [the status in an incident](status-in-an-incident.md), as far as that entry lists them |
 | K349 | Its script passed twice on a busy machine. Its cause is unchanged, so the row stays |
 | K346 | Its script accepted a warning. The project's copy requires a refusal, and fails |
-| K19, overload through several streams | Its row had been removed. One later run on a busy machine had refusals again, and needs a quiet one |
+| K439, a burst of payments is refused | Found by an independent model-run test of the overload fixes: 30 to 39% of 50,000 payments with two legs, against 0 to 26% before those fixes, and 23% of holds against 4%. The probable cause is that the limits of a router's queue for a node ignore a long timeout. Not attempted |
 
 ## Promises that no design can keep
 
