@@ -39,3 +39,11 @@ and `large-writes-8` **67** against 7.9 at only 5.3 MiB/s, with a read p99 of 32
 **Not tried.** A new log segment is one burst of 8 MiB, which all nodes write at about the same time. Spreading it might remove a part of the remaining tail.
 
 **Tests.** `TestLargeWritesSlowDownWhileSmallOnesAreDelayed`, `TestQueuedLargeWriteIsRefusedBeforeItsDeadline`, those of `write_pacer_test.go`, and `mutants_large_writes_test.go`.
+
+## Undone
+
+The pacing is reverted, with the change for K436, so K336 is open again. The losing design is in the commits `4374ef3a` and `650af40b`.
+
+On a quiet machine, in three alternating runs of `large-writes-64`, it had lowered the light client's write p99 from 24.6, 11.4 and 14.1 ms to 7.0, 7.0 and 8.7.
+But an ordinary load of 20 MiB/s beside 2,000 small writes per second had a median of 1.6 s instead of 15 to 33 ms. As compare-and-sets of 16 KiB on 1,000 keys, half of it timed out, against a median of 4 ms without the small writes.
+Those seconds are worse than the milliseconds that they saved. A next attempt must pace only writers that really cause the small writes' delay.

@@ -23,3 +23,5 @@
 The pacer could learn which share of the small writes is delayed without large ones, and slow down only beyond that. That was not tried.
 
 **Test.** `TestLongWaitOfLargeWritesRaisesTheirRate`, with a mutant.
+
+**Closed by [undoing the pacing](k336-large-write-pacing.md#undone),** together with this change and its tests.

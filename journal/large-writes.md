@@ -66,4 +66,4 @@ Cells are the light write p99 as a multiple of that alone, with the limit 5, and
 | **11, 10 and 4 MiB/s by size** (chosen) | 4.1, 4.2, **6.0**\*; 26 to 35 | 3.5, 2.7, **7.5**\*; 14 to 28 | 4.7, **5.7**, 3.5\*; 27 to 35 |
 
 One rate for all sizes cost the writers of 1 KiB two thirds of their throughput, since their lost compare-and-sets count too.
-**The limit holds in six of nine runs, and that is no floor.** A lower rate meets it, at the large writers' cost. The rates were chosen on this machine; [a rate that follows the small writes' latency](k336-large-write-pacing.md) has replaced them.
+**The limit holds in six of nine runs, and that is no floor.** A lower rate meets it, at the large writers' cost. The rates were chosen on this machine; a rate that follows the small writes' latency would fit others.

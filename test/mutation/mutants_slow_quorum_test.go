@@ -4,7 +4,6 @@ func init() {
 	mutants = append(mutants,
 		mutant{name: "slow_quorum_closes_node_window", file: "router/core/slow_quorum.go", original: "d.slowCount++", testPackage: "router/core", testName: "TestSlowQuorumWithinTheTimeoutIsNoLastingOverload"},
 		mutant{name: "slow_quorum_shrinks_deadline_window", file: "core/engine/engine.go", original: "e.env.BaseLatency = e.monitor.EstimateBaseLatency()", testPackage: "core/engine", testName: "TestSlowNetworkRefusesNoWriteWithAShortTimeout"},
-		mutant{name: "long_wait_keeps_the_lowest_rate", file: "core/engine/large_writes.go", original: "large.pacer.NoteLongWait()", testPackage: "core/engine", testName: "TestLongWaitOfLargeWritesRaisesTheirRate"},
 		mutant{name: "empty_flush_is_foreground_work", file: "core/engine/log.go", original: "len(batch) > batchPrefixBytes { // an idle", replacement: "true { // an idle", testPackage: "core/engine", testName: "TestIdleNodeHasTheIdleBudget"},
 	)
 }

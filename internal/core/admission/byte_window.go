@@ -19,6 +19,13 @@ const (
 	minBytesPerSecond = 16 << 20
 	// baseLatencyPeriod is the time after which the base latency follows a slower network or disk.
 	baseLatencyPeriod = 10 * time.Second
+	// The smallest window can still saturate a disk. So for pacingPeriod after a write that is late in it, and within
+	// pacingPeriod of a small write, writes start at intervals. pacingCredit covers the delay of a wake-up.
+	pacingPeriod = 200 * time.Millisecond
+	pacingCredit = 2 * time.Millisecond
+	// At an equal rate of bytes, the wait behind writes grows with their size. So writes of halfRateBytes get half of maxPacedBytesPerSecond.
+	maxPacedBytesPerSecond = 12 << 20
+	halfRateBytes          = 32 << 10
 )
 
 // ByteWindow limits the bytes of the writes that are in flight, so that their latency stays near that of an idle cluster.
@@ -33,6 +40,8 @@ type ByteWindow[Item any] struct {
 	// baseLatencies are the lowest of the period that ends at periodEnd, and of the one before.
 	baseLatencies [2]time.Duration
 	periodEnd     time.Duration
+	// Writes are paced before both lateUntil and smallWritesUntil. None starts before nextStartAt.
+	lateUntil, smallWritesUntil, nextStartAt time.Duration
 }
 
 // WriteID names a write in a ByteWindow.
@@ -58,6 +67,9 @@ func (w *ByteWindow[Item]) AddBaseLatency(latency, now time.Duration) {
 	w.baseLatencies[0] = min(w.baseLatencies[0], latency)
 }
 
+// NoteSmallWrite records a write that does not use the window, and that the writes in it may delay.
+func (w *ByteWindow[Item]) NoteSmallWrite(now time.Duration) { w.smallWritesUntil = now + pacingPeriod }
+
 func (w *ByteWindow[Item]) getLateLatency() time.Duration {
 	return baseLatencyFactor*min(w.baseLatencies[0], w.baseLatencies[1]) + lateMargin
 }
@@ -68,6 +80,9 @@ func (w *ByteWindow[Item]) getMinBytes() float64 {
 
 // GetStartTime returns when the next write may start if none finishes: now or earlier if it may start at once.
 func (w *ByteWindow[Item]) GetStartTime(now time.Duration) time.Duration {
+	if now < w.nextStartAt {
+		return w.nextStartAt
+	}
 	lifetime := expiryFactor * w.getLateLatency()
 	for w.countedID = max(w.countedID, w.firstID); float64(w.usedBytes) >= w.getMinBytes()+w.extensionBytes; w.countedID++ {
 		index := int(w.countedID - w.firstID)
@@ -86,7 +101,16 @@ func (w *ByteWindow[Item]) GetStartTime(now time.Duration) time.Duration {
 func (w *ByteWindow[Item]) StartWrite(item Item, sizeBytes int, now time.Duration) WriteID {
 	w.writes.PushBack(windowedWrite[Item]{item: item, startedAt: now, countedBytes: sizeBytes})
 	w.usedBytes += sizeBytes
+	if now < min(w.lateUntil, w.smallWritesUntil) {
+		w.nextStartAt = max(w.nextStartAt, now-pacingCredit) + computePacedInterval(sizeBytes)
+	}
 	return w.firstID + WriteID(w.writes.Len()-1)
+}
+
+// computePacedInterval is at most 16 ms, that of the largest value of a key. A cluster map can be far larger.
+func computePacedInterval(sizeBytes int) time.Duration {
+	sizeBytes = min(sizeBytes, 2*halfRateBytes)
+	return time.Duration(sizeBytes) * time.Second / maxPacedBytesPerSecond * time.Duration(halfRateBytes+sizeBytes) / halfRateBytes
 }
 
 // FinishWrite ends a write. Its latency adjusts the window if isCommitted.
@@ -101,6 +125,9 @@ func (w *ByteWindow[Item]) FinishWrite(id WriteID, isCommitted bool, now time.Du
 	case !isCommitted:
 	case now-finished.startedAt > w.getLateLatency():
 		w.extensionBytes = max(w.extensionBytes-countedBytes/decreaseDivisor, 0)
+		if w.extensionBytes == 0 {
+			w.lateUntil = now + pacingPeriod
+		}
 	case 2*float64(w.usedBytes) >= sizeBytes:
 		// As in Window, a round trip adds in proportion to the square root, so that the leaders' windows converge.
 		w.extensionBytes += countedBytes / decreaseDivisor * math.Sqrt(w.getMinBytes()/sizeBytes)

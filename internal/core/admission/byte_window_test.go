@@ -78,3 +78,29 @@ func TestBaseLatencyFollowsASlowerNetwork(t *testing.T) {
 		}
 	}
 }
+
+func TestLateWritesArePacedOnlyBesideSmallWrites(t *testing.T) {
+	const baseLatency, pacedInterval = time.Millisecond, largeWriteBytes * time.Second / maxPacedBytesPerSecond * 3
+	const lateLatency = baseLatencyFactor*baseLatency + 2*lateMargin
+	for name, testCase := range map[string]struct {
+		latency, smallWriteAge, pause, expectedDelay time.Duration
+	}{
+		"late beside a small write":     {latency: lateLatency, expectedDelay: pacedInterval - pacingCredit},
+		"timely beside a small write":   {latency: baseLatency},
+		"late long after a small write": {latency: lateLatency, smallWriteAge: pacingPeriod},
+		"long after a late write":       {latency: lateLatency, pause: pacingPeriod},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var window ByteWindow[string]
+			now := time.Second
+			window.AddBaseLatency(baseLatency, now)
+			window.FinishWrite(window.StartWrite("first", largeWriteBytes, now), true, now+testCase.latency)
+			now += testCase.latency + testCase.pause
+			window.NoteSmallWrite(now - testCase.smallWriteAge)
+			window.FinishWrite(window.StartWrite("second", 100*largeWriteBytes, now), true, now)
+			if delay := window.GetStartTime(now) - now; delay != testCase.expectedDelay {
+				t.Errorf("the next write waits for %v, expected %v", delay, testCase.expectedDelay)
+			}
+		})
+	}
+}

@@ -232,8 +232,6 @@ func (r *queuedRequest) isExpired(now time.Duration) bool {
 func (e *Engine) respond(ticket Ticket, result *command.Result) {
 	if ticket&largeWriteBit != 0 {
 		ticket = e.finishLargeWrite(ticket, result)
-	} else if ticket == e.largeWrites.timedTicket {
-		e.largeWrites.finishTimedWrite(result, e.now.Monotonic)
 	}
 	wasCongested := result.IsCongested
 	result.IsCongested = wasCongested || ticket&congestedBit != 0
