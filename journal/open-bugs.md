@@ -8,7 +8,7 @@ The [README](../README.md#known-issues) has one row and one expected-failure tes
 
 **K437.** The failures of transfers in a slow onset show only [on 300 machines](overload-on-300-machines.md#the-onset-under-transfers-is-not-fixed-k437). A simulation of three cells reproduced failures, but their fix did not end the real ones.
 
-**K335, in part.** Faults near saturation no longer start a collapse. Once the filters exceed their memory, each new keyed write reads the disk, and the excess is refused or times out. `bench/archive/run.py cold` measures it, and no change was tried.
+**K335, in part.** A fault near saturation no longer starts a collapse, but it still causes refusals, and latency is [not normal within 2 s](limit-cases.md). Once the filters exceed their memory, each new keyed write reads the disk, and the excess is refused or times out. `bench/archive/run.py cold` measures it, and no change was tried.
 
 **Seed 318643, not explained.** A shard's tails of outcomes reach 24,585 bytes, where the oracle of K341 allows 24,576 for a limit of 2 KiB. The leader counts only applied outcomes, and the oracle allows 8 KiB for each tail's unapplied ones, which is an estimate.
 Whether that allowance or the admission is wrong has not been traced. The oracle is unchanged.
