@@ -129,3 +129,15 @@ Three alternating runs on the same kind of machine. `bbfec463` paced large write
 
 The comparison of `635f6692` with `ef65440` on [the performance page](../docs/performance.md#throughput-and-cpu-time) ran on a starved host. In runs of 20 to 23 s, it withheld 204, 128 and 166 CPU seconds from `ef65440`, and 108, 95 and 81 from `635f6692`.
 So its ratios of 1.05 to 1.40 do not replace the 0.84 to 0.91 of [the earlier runs](saturation-after-admission.md).
+
+## The original scripts
+
+One run each on a 32-vCPU machine. The first four ran with `08e96c43`, in part beside other tests, and the last with `7d179f7a`, alone. An earlier run of the last, beside other tests, reached no verdict.
+
+| Bug | Result |
+|---|---|
+| K330, 64 clients | 28,249 transfers/s in the overload, and all of the 5,000/s after it |
+| K331 | 24,041/s of a capacity of 29,628, and 613 timeouts per second |
+| K332 | All 9,046 `Update`s succeed |
+| K333 | No transfer fails, but there are 13 elections, and the worst second's median rises from 11 to 89 ms. So the target of no election and three times the p99 is missed |
+| K330, 63 nodes | 38,411 of 50,000 transfers/s |
