@@ -3,6 +3,7 @@ package archive
 // The newest runs are young: they are small, and a node keeps their filters in memory. Each costs a lookup one probe
 // of a filter, so they are merged rarely, in tiers. A run whose filters have reached MaxYoungFilterBytes is old, and
 // so are all before it. Each of those can cost a lookup one read, so there are at most MaxOldRuns.
+// A run with an unavailable file is blocked: it is merged with no other, and that bound holds on each side of it.
 
 import (
 	"math"
@@ -25,11 +26,68 @@ type MergePolicy struct {
 	TierRunCount int
 	// FileBytes is the intended size of a merged file, which also bounds the memory and the time of a step.
 	FileBytes int
+	// IsUnavailable is true for the files that no step may read. It is nil if there are none.
+	IsUnavailable func(*Descriptor) bool
 }
 
 // PlanMerge returns the next step for catalog, or false if it needs none.
+// A merge takes consecutive runs, so each blocked run divides the catalog into sequences, which are planned newest first.
 func (p MergePolicy) PlanMerge(catalog *Catalog) (extent Extent, ok bool) {
 	runs := catalog.runs
+	newerSize := 0.0
+	for end := len(runs); end > 0; {
+		start := end
+		for start > 0 && !p.isBlocked(&runs[start-1]) {
+			start--
+		}
+		sequence := runs[start:end]
+		extent, ok = p.planSequence(sequence)
+		// No tail joins an earlier sequence, so its young runs never become an old one. Newer filters still evict theirs.
+		if !ok && newerSize >= 1 {
+			extent, ok = p.planYoungRuns(sequence)
+		}
+		if ok {
+			return extent, true
+		}
+		for index := range sequence {
+			newerSize += p.getSize(&sequence[index])
+		}
+		end = start - 1
+	}
+	return Extent{}, false
+}
+
+// isBlocked reports that a merge of candidate would read an unavailable file. One in progress continues up to that file.
+func (p MergePolicy) isBlocked(candidate *run) bool {
+	if p.IsUnavailable == nil {
+		return false
+	}
+	hashes := AllHashes
+	if candidate.isMerging() {
+		hashes = p.planStep(candidate.sources, candidate.nextHash).Hashes
+	}
+	return !candidate.yieldFiles(hashes, func(file *Descriptor) bool { return !p.IsUnavailable(file) })
+}
+
+// getSize returns the size of the filters of measured, in units of MaxYoungFilterBytes.
+func (p MergePolicy) getSize(measured *run) float64 {
+	return measured.estimateSize().filterBytes / float64(p.MaxYoungFilterBytes)
+}
+
+// planYoungRuns merges all young runs of idle, which has no merge in progress.
+func (p MergePolicy) planYoungRuns(idle []run) (extent Extent, ok bool) {
+	youngStart := len(idle)
+	for youngStart > 0 && p.getSize(&idle[youngStart-1]) < 1 {
+		youngStart--
+	}
+	if len(idle)-youngStart < 2 {
+		return Extent{}, false
+	}
+	return p.planStep(idle[youngStart:], 0), true
+}
+
+// planSequence returns the next step within runs, none of which is blocked.
+func (p MergePolicy) planSequence(runs []run) (extent Extent, ok bool) {
 	idleStart := len(runs)
 	for idleStart > 0 && !runs[idleStart-1].isMerging() {
 		idleStart--
@@ -55,7 +113,7 @@ func (p MergePolicy) chooseInputs(earlier, idle []run) []run {
 			parts = []run{current}
 		}
 		for _, part := range parts {
-			sizes = append(sizes, part.estimateSize().filterBytes/float64(p.MaxYoungFilterBytes))
+			sizes = append(sizes, p.getSize(&part))
 		}
 	}
 	oldCount := len(sizes)

@@ -3,6 +3,7 @@ package archive
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -161,6 +162,37 @@ func TestLowerFilterShareReducesTheOldRuns(t *testing.T) {
 	}
 }
 
+// K349. The catalogs have young runs, old runs and merges in progress when the file becomes unavailable.
+func TestUnavailableFileBlocksOnlyItsRun(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 60 {
+		m := sizeModel{t: t, policy: MergePolicy{MaxYoungFilterBytes: modelFilterBytes, TierRunCount: 16, FileBytes: 16 << 20}}
+		for range 1 + random.IntN(300) {
+			m.addTail(modelTailRecords, 8)
+		}
+		files := slices.Collect(m.catalog.ListFiles(AllHashes))
+		lost := files[random.IntN(len(files))]
+		m.policy.IsUnavailable = func(file *Descriptor) bool { return file == lost }
+		for range 500 {
+			m.addTail(modelTailRecords, 1000)
+		}
+		if !slices.Contains(slices.Collect(m.catalog.ListFiles(AllHashes)), lost) {
+			t.Fatalf("a merge has read the unavailable file %+v", lost.Extent)
+		}
+		earlierCount := slices.IndexFunc(m.catalog.runs, func(candidate run) bool { return candidate.tails.Contains(lost.Tails.First) })
+		if earlierCount > MaxOldRuns || len(m.catalog.runs) > 2*MaxOldRuns+2*m.policy.TierRunCount {
+			t.Fatalf("the catalog has %d runs, and %d before the unavailable file %+v", len(m.catalog.runs), earlierCount, lost.Extent)
+		}
+		m.policy.IsUnavailable = nil
+		m.addTail(modelTailRecords, 100_000)
+		m.maxReadCount = 0
+		m.measureLookup()
+		if m.maxReadCount > MaxOldRuns {
+			t.Fatalf("a lookup takes %d reads after the repair, expected at most %d", m.maxReadCount, MaxOldRuns)
+		}
+	}
+}
+
 // BenchmarkMergePolicy reports the figures of journal/archive-files.md. Its time means nothing.
 func BenchmarkMergePolicy(b *testing.B) {
 	for _, load := range []struct {
@@ -178,7 +210,7 @@ func BenchmarkMergePolicy(b *testing.B) {
 	} {
 		for _, tierRunCount := range []int{8, 16, 32} {
 			b.Run(fmt.Sprintf("%s/young-%dM/tier-%d", load.name, load.youngMillionsOfKeys, tierRunCount), func(b *testing.B) {
-				m := sizeModel{t: b, policy: MergePolicy{int64(load.youngMillionsOfKeys) * modelFilterBytes, tierRunCount, 16 << 20}}
+				m := sizeModel{t: b, policy: MergePolicy{int64(load.youngMillionsOfKeys) * modelFilterBytes, tierRunCount, 16 << 20, nil}}
 				var backupBytes, excessBytes int64
 				var files map[*Descriptor]bool
 				for day := 1; day <= load.dayCount; day++ {

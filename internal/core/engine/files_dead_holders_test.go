@@ -1,5 +1,3 @@
-//go:build knownissue
-
 package engine_test
 
 import (
@@ -7,7 +5,7 @@ import (
 	"time"
 )
 
-// K253: the task waits for its timeout, which is 2 s, and up to 32 s after failures.
+// K253: the task waited for its timeout, which is 2 s, and up to 32 s after failures.
 func TestAnotherMemberBuildsOnceAllHoldersAreDown(t *testing.T) {
 	c, holders, others := startTaskWithTwoCopies(t)
 	c.crash(holders...)

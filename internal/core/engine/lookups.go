@@ -40,6 +40,10 @@ func (h *lookupHost) HasFile(key archive.Key) bool {
 	return h.shardsByID[key.Shard].GetFiles().HasFile(key.Name)
 }
 
+func (h *lookupHost) MayBeLost(key archive.Key) bool {
+	return h.shardsByID[key.Shard].GetFiles().MayBeLost(key.Name)
+}
+
 func (h *lookupHost) NoteDamage(key archive.Key) { (*Engine)(h).NoteDamagedArchiveFile(key) }
 
 func (h *lookupHost) MarkDirty(id quorum.ShardID) { (*Engine)(h).markShardDirty(id) }

@@ -31,8 +31,9 @@ type coordinator struct {
 	freezeIndexes, splitTails [archive.KindCount]uint64
 	// awaitedIndex is the lowest of them and of the lanes' AddFiles, or noIndex.
 	awaitedIndex uint64
-	// isMergeSettled means that the kind's policy has no step for its present catalog.
+	// isMergeSettled means that the kind's policy has no step for its present catalog, and for unavailable.
 	isMergeSettled [archive.KindCount]bool
+	unavailable    unavailableFiles
 	formerMembers  []formerMember
 	// shortageAt is since when the substitutes' copies have been needed, or 0.
 	shortageAt time.Duration

@@ -57,14 +57,21 @@ func (s *Shard) startMergeCheck(lane int) {
 	hasInputs := !slices.ContainsFunc(merge.Inputs, func(input *archive.Descriptor) bool { return !s.HasFile(input.Name) })
 	shard := s.replica.GetShard()
 	var err error
+	isCopyDamaged := false
 	run := func(disk archive.Disk) {
 		getData := func(name archive.Name) io.ReaderAt { return disk.GetData(archive.Key{Shard: shard, Name: name}) }
 		err = verifyMerged(merged, merge, hasInputs, getData)
+		// Only the name tells a damaged copy from a faulty build, of which another copy would fail in the same way.
+		isCopyDamaged = err != nil && archive.File{Descriptor: merged, Data: getData(merged.Name)}.VerifyName() != nil
 	}
 	s.startJob(JobVerify, run, func() {
 		s.node.isCheckingMerge = false
 		result := checkPassed
-		if err != nil {
+		switch {
+		case isCopyDamaged:
+			s.NoteDamage(merged.Name)
+			result = checkPending
+		case err != nil:
 			result = checkFailed
 		}
 		damage, ok := errors.AsType[*archive.DamageError](err)

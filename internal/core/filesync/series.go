@@ -19,7 +19,8 @@ type series interface {
 	// isTailFull uses limitBytes in place of options.TailBytes.
 	isTailFull(limitBytes int64, options *Options) bool
 	isMergeStep(extent archive.Extent) bool
-	planMerge(s *Shard) (extent archive.Extent, ok bool)
+	// planMerge passes isUnavailable to the policy.
+	planMerge(s *Shard, isUnavailable func(*archive.Descriptor) bool) (extent archive.Extent, ok bool)
 	// prepareBuild reports false unless extent is that of the frozen tail or of a merge step.
 	prepareBuild(extent archive.Extent) (plan buildPlan, ok bool)
 }
@@ -81,11 +82,12 @@ func (o *outcomeSeries) isMergeStep(extent archive.Extent) bool {
 	return ok
 }
 
-func (o *outcomeSeries) planMerge(s *Shard) (extent archive.Extent, ok bool) {
+func (o *outcomeSeries) planMerge(s *Shard, isUnavailable func(*archive.Descriptor) bool) (extent archive.Extent, ok bool) {
 	policy := archive.MergePolicy{
 		MaxYoungFilterBytes: max(s.GetFilterShareBytes()/2, 1),
 		TierRunCount:        s.node.options.TierRunCount,
 		FileBytes:           s.node.options.MergedFileBytes,
+		IsUnavailable:       isUnavailable,
 	}
 	return policy.PlanMerge(&o.Catalog)
 }
@@ -119,8 +121,12 @@ func (h *historySeries) isMergeStep(extent archive.Extent) bool {
 	return ok
 }
 
-func (h *historySeries) planMerge(s *Shard) (extent archive.Extent, ok bool) {
+func (h *historySeries) planMerge(s *Shard, isUnavailable func(*archive.Descriptor) bool) (extent archive.Extent, ok bool) {
 	options := &s.node.options
-	policy := historyfile.MergePolicy{TierFileCount: options.TierRunCount, RecordBytes: historyMergeFactor * options.MergedFileBytes}
+	policy := historyfile.MergePolicy{
+		TierFileCount: options.TierRunCount,
+		RecordBytes:   historyMergeFactor * options.MergedFileBytes,
+		IsUnavailable: isUnavailable,
+	}
 	return policy.PlanMerge(&h.Catalog)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"bunting.example/wqkv/internal/base/invariant"
 	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -89,6 +90,7 @@ func (c *coordinator) advanceTasks() {
 	for laneIndex := range c.lanes {
 		c.advanceTask(laneIndex)
 	}
+	c.updateUnavailableFiles()
 	c.awaitedIndex = noIndex
 	for kind := range archive.KindCount {
 		c.freezeTail(kind)
@@ -159,7 +161,7 @@ func (c *coordinator) startTask(laneIndex int) {
 	}
 	extent, ok := c.planExtent(laneIndex)
 	if !ok {
-		current.failureCount = 0 // a drop or an expiry has removed the input of the failed tasks
+		current.failureCount = 0 // an input of the failed tasks is dropped, expired or known to be unavailable
 	}
 	if !ok || !s.replica.CanPropose() {
 		return
@@ -167,6 +169,9 @@ func (c *coordinator) startTask(laneIndex int) {
 	if s.getNow() < current.retryAt || !s.node.pacing[laneIndex].acquire(laneIndex, s.getNow()) {
 		s.hasWork = true
 		return
+	}
+	if !s.state.needsFile(extent) {
+		invariant.Failf("shard %d has planned a task for the extent %+v, which its catalog would refuse", s.replica.GetShard(), extent)
 	}
 	c.lastTaskID++
 	current.task = task{id: c.lastTaskID, builder: c.chooseBuilder(laneIndex), extent: extent}
@@ -191,7 +196,7 @@ func (c *coordinator) planExtent(laneIndex int) (extent archive.Extent, ok bool)
 	case c.isMergeSettled[kind]:
 		return archive.Extent{}, false
 	}
-	extent, ok = s.state.getSeries(kind).planMerge(s)
+	extent, ok = s.state.getSeries(kind).planMerge(s, c.buildUnavailablePredicate())
 	c.isMergeSettled[kind] = !ok
 	return extent, ok
 }
@@ -277,7 +282,7 @@ func (l *lane) getProgress(laneIndex int, member *memberState) taskProgress {
 	return member.report.progress[laneIndex]
 }
 
-// isTaskLost reports a timeout, or a fault of the builder before another member has the file.
+// isTaskLost reports a timeout, or a fault of the builder while every other member that has the file is down.
 func (c *coordinator) isTaskLost(laneIndex int) bool {
 	s := c.shard
 	current := &c.lanes[laneIndex]
@@ -287,7 +292,8 @@ func (c *coordinator) isTaskLost(laneIndex int) bool {
 	}
 	node := current.task.builder
 	for index := range c.members {
-		if c.members[index].node != node && current.getProgress(laneIndex, &c.members[index]).hasFile {
+		holder := &c.members[index]
+		if holder.node != node && current.getProgress(laneIndex, holder).hasFile && !s.getHealth(holder.node).Down {
 			return false
 		}
 	}

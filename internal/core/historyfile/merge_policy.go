@@ -15,15 +15,19 @@ type MergePolicy struct {
 	TierFileCount int
 	// RecordBytes bounds the records of a merged file.
 	RecordBytes int
+	// IsUnavailable is true for the files that no merge may read. It is nil if there are none.
+	IsUnavailable func(*archive.Descriptor) bool
 }
 
-// PlanMerge returns the next merge for catalog, or false if it needs none. It prefers the newest and fewest files,
-// so that one without a good copy does not stop the merges of its successors.
+// PlanMerge returns the next merge for catalog, or false if it needs none. It prefers the newest and fewest files.
 func (p MergePolicy) PlanMerge(catalog *Catalog) (extent archive.Extent, ok bool) {
 	files := catalog.files[max(len(catalog.files)-maxExaminedFiles, 0):]
 	for last := len(files) - 1; last > 0; last-- {
 		var totalBytes, largestBytes int
 		for first := last; first >= 0 && totalBytes+files[first].RecordBytes <= p.RecordBytes; first-- {
+			if p.IsUnavailable != nil && p.IsUnavailable(files[first]) {
+				break
+			}
 			totalBytes += files[first].RecordBytes
 			largestBytes = max(largestBytes, files[first].RecordBytes)
 			// Each rewrite of a record multiplies the size of its file, however uneven the tails are.

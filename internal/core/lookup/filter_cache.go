@@ -3,6 +3,7 @@ package lookup
 // All shards of a node share one limit. Each has a share of it, which its merges keep the young runs within. What a
 // shard does not need of its share goes to the others, in proportion to theirs. Each shard keeps the filters of its
 // newest files: they are the smallest runs, and every run without a filter costs a check one read.
+// The filter of a file that may be lost comes before them. It cannot be loaded again, and without it no check passes.
 
 import (
 	"cmp"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"bunting.example/wqkv/internal/base/invariant"
 	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -111,7 +113,10 @@ func (c *filterCache) rebalance(host Host) {
 	for _, shard := range byDemand {
 		allowanceBytes := int64(float64(remainingBytes) * (float64(shard.shareBytes) / float64(remainingShares)))
 		if allowanceBytes < shard.chosenBytes || allowanceBytes >= shard.nextBytes {
-			shard.chooseFilters(allowanceBytes, &c.offered)
+			shard.chooseFilters(allowanceBytes, &c.offered, host)
+		}
+		if shard.chosenBytes > max(allowanceBytes, 0) {
+			invariant.Failf("shard %d has chosen %d bytes of filters, and its allowance is %d", shard.id, shard.chosenBytes, allowanceBytes)
 		}
 		remainingBytes -= min(shard.totalBytes, allowanceBytes)
 		remainingShares -= shard.shareBytes
@@ -120,14 +125,14 @@ func (c *filterCache) rebalance(host Host) {
 
 func (s *shardFilters) getDemand() float64 { return float64(s.totalBytes) / float64(s.shareBytes) }
 
-// chooseFilters takes each file that still fits, newest first, and frees the filters of the others.
-func (s *shardFilters) chooseFilters(allowanceBytes int64, offered *offeredFilters) {
+// chooseFilters takes each file that still fits, and frees the filters of the others.
+func (s *shardFilters) chooseFilters(allowanceBytes int64, offered *offeredFilters, host Host) {
 	previous := s.filters
 	s.filters = make(map[*archive.Descriptor]archive.Filter, len(previous))
 	s.missing = nil
 	s.chosenBytes = 0
 	s.nextBytes = math.MaxInt64
-	for file := range s.catalog.ListFiles(archive.AllHashes) {
+	for _, file := range s.rankFiles(previous, allowanceBytes, host) {
 		neededBytes := s.chosenBytes + file.BoundFilterBytes()
 		if neededBytes > allowanceBytes {
 			s.nextBytes = min(s.nextBytes, neededBytes)
@@ -142,6 +147,21 @@ func (s *shardFilters) chooseFilters(allowanceBytes int64, offered *offeredFilte
 			s.missing = append(s.missing, file)
 		}
 	}
+}
+
+// rankFiles returns the files of the catalog, newest first. Unless all fit allowanceBytes, the files that have
+// a filter in loaded and may be lost precede the others.
+func (s *shardFilters) rankFiles(loaded map[*archive.Descriptor]archive.Filter, allowanceBytes int64, host Host) []*archive.Descriptor {
+	var lost, others []*archive.Descriptor
+	for file := range s.catalog.ListFiles(archive.AllHashes) {
+		_, isLoaded := loaded[file]
+		if isLoaded && s.totalBytes > allowanceBytes && host.MayBeLost(archive.Key{Shard: s.id, Name: file.Name}) {
+			lost = append(lost, file)
+		} else {
+			others = append(others, file)
+		}
+	}
+	return slices.Insert(others, 0, lost...)
 }
 
 // takeMissing removes a file from missing. It reports false if the file is no longer chosen, or has its filter.

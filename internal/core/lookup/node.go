@@ -37,6 +37,8 @@ type Host interface {
 	GetFilterShareBytes(shard quorum.ShardID) int64
 	// HasFile reports that the local copy is believed to be intact. It only decides which disk is tried first.
 	HasFile(key archive.Key) bool
+	// MayBeLost is that of filesync.Shard.
+	MayBeLost(key archive.Key) bool
 	// NoteDamage reports a local copy that is damaged or missing. The catalog may no longer have the file.
 	NoteDamage(key archive.Key)
 	// MarkDirty follows the end of a search, which is an input to its shard.
