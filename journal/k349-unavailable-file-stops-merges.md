@@ -26,7 +26,7 @@
 
 **What no fix can do.** If no member has the filter in memory, as for an old file or after all have restarted, nothing shows that a write is new. Writes whose hash is in that file's range are then refused until its repair or drop.
 
-**Tests.** `files_unavailable_test.go` in package `engine`, `TestUnavailableFileBlocksOnlyItsRun`, and `mutants_tasks_test.go`.
+**Tests.** `files_unavailable_test.go` in package `engine`, `TestUnavailableFileBlocksOnlyItsRun`, `TestNewerFiltersNeverEvictThatOfALostFile`, and `mutants_tasks_test.go`.
 
 ## A damaged copy of a merged file
 

@@ -10,7 +10,8 @@ func init() {
 			original: "return queue == unavailableQueue || ", replacement: "return ",
 		},
 		{
-			name: "filter_of_lost_file_is_evicted", file: "core/lookup/filter_cache.go", testName: unavailable,
+			name: "filter_of_lost_file_is_evicted", file: "core/lookup/filter_cache.go",
+			testPackage: "core/lookup", testName: "TestNewerFiltersNeverEvictThatOfALostFile",
 			original: "if isLoaded && ", replacement: "if false && isLoaded && ",
 		},
 		{

@@ -26,7 +26,7 @@ func (c *cluster) removeFile(file *archive.Descriptor, ids ...quorum.NodeID) {
 
 func limitFiltersToEightFiles(options *engine.Options) { options.Archive.FilterBytes = 8 * 450 }
 
-// K349: every planned merge had the unavailable file as an input, and newer filters evicted its filter.
+// K349: every planned merge had the unavailable file as an input, so the filters of the unmerged tails evicted its filter.
 func TestUnavailableFileStopsNoOtherMergeAndNoNewWrite(t *testing.T) {
 	c := startClusterWithFiles(t, 1, mergeFourFiles, limitFiltersToEightFiles)
 	lost := c.listFiles(1)[0]

@@ -35,6 +35,23 @@ func TestShardKeepsItsNewestFilters(t *testing.T) {
 	}
 }
 
+func TestNewerFiltersNeverEvictThatOfALostFile(t *testing.T) {
+	h := newHost(t, 3*smallFilterBytes)
+	lost := h.addFile(1, 100)
+	h.runJobs()
+	h.lostName = lost.Name
+	if err := h.disk.DeleteFile(archive.Key{Shard: 1, Name: lost.Name}); err != nil {
+		t.Fatal(err)
+	}
+	h.addSmallFiles(1, 5)
+	result := h.startSearch(h.buildQuery(1, 7))
+	h.runJobs()
+	if *result == nil || (*result).UnreadFile != nil {
+		t.Fatalf("the search of a new write has the result %+v, expected a complete check", *result)
+	}
+	h.expectReads(1, 3)
+}
+
 func TestShardsDivideWhatOthersLeaveOfTheirShares(t *testing.T) {
 	h := newHost(t, 14*smallFilterBytes)
 	h.shares = map[quorum.ShardID]int64{1: 3, 2: 1, 3: 4}

@@ -36,6 +36,8 @@ type host struct {
 	jobs   []*filesync.Job
 	sent   []sentMessage
 	random *rand.Rand
+	// lostName is that of the one file that may be lost.
+	lostName archive.Name
 }
 
 type sentMessage struct {
@@ -67,7 +69,7 @@ func (h *host) GetHealth(quorum.NodeID) shardpolicy.Health     { return shardpol
 func (h *host) ListMembers(quorum.ShardID) []quorum.NodeID     { return h.members }
 func (h *host) GetFilterShareBytes(shard quorum.ShardID) int64 { return h.shares[shard] }
 func (h *host) HasFile(archive.Key) bool                       { return true }
-func (h *host) MayBeLost(archive.Key) bool                     { return false }
+func (h *host) MayBeLost(key archive.Key) bool                 { return key.Name == h.lostName }
 func (h *host) NoteDamage(archive.Key)                         {}
 func (h *host) MarkDirty(quorum.ShardID)                       {}
 
