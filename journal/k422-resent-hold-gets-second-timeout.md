@@ -82,3 +82,26 @@ A refusal without exception was rejected: the way back after a raise is a restor
 The nodes refuse the `restore` of cc1d362a at version 6. At version 5 they accept it, as they must until the raise.
 
 **Tests.** `TestRestoreRefusesClusterBelowVersion6`, with a mutant, and `TestRestoreIntoReleasedClusterNeedsItsFlag`.
+
+## The third fix: a restore that has recorded no time
+
+The flag, the command of cc1d362a and every restore from before an upgrade still left the bug in nodes of this release, also after a raise to version 6.
+
+Version 5 stores neither the backup's time nor a hold's bound, but it stores all that the bound depends on if the backup counts as arbitrarily old: the hold's timestamp, its timeout, its `expires_at` and the shard's lost horizon.
+So the leader derives the bound at each `Capture`, and refuses before it proposes. No format or rule of apply changes, and the rule covers the holds that a leader of cc1d362a has opened. A hold from the backup has a version below the fence, and keeps its own `expires_at`.
+
+- A first send shows in an `expires_at` that counts from within 1 s of the timestamp. So the timeout of a hold that is dated after the restore, and arrives later than that, counts from 1,001 ms before its timestamp.
+- The `first_sent_at` of the `Capture` dates a hold that has none.
+- A second restore could not derive the bound. So a backup has it in the hold's record at version 6, and as the hold's `expires_at` below that.
+- `restore` recognizes the backup of such a cluster by its versions, which a fence has raised to the Unix time in microseconds, and passes on no time.
+
+| Other option | Why not |
+|---|---|
+| Nodes of this release refuse every restore below version 6 | It does nothing for a cluster that cc1d362a has restored before its upgrade |
+| Bound the backup's time by a stored field, such as the highest `first_sent_at` among its transfers in transit | Wrong after a salvage or a second restore, which the shard cannot see. A bound helps only for one `hold_timeout` anyway |
+| Accept `expires_at` at version 5 | It would change that version's frames, and a leader of cc1d362a could not decode them |
+
+**Cost.** In a cluster that was ever restored below version 6, a hold with an idempotency key and no `first_sent_at` needs that field or `expires_at` in its `Capture`, from the first leader of this release on. A restore at version 6 has the same effect after one `hold_timeout`. The changelog has the upgrade step.
+A leader of cc1d362a still applies the late `Capture`.
+
+**Tests.** `TestCaptureAfterRestoreAtVersion5`, with a mutant, `TestCaptureDatesUndatedHoldAfterRestoreAtVersion5`, `TestHoldWithLegsIsAmbiguousWithoutBackupTime`, `TestBackupKeepsDerivedAmbiguity` and `TestBackupOfShardRestoredWithoutBackupTimeHasNone`.

@@ -74,7 +74,7 @@ func init() {
 		},
 		{
 			name: "backup_omits_expires_at", file: "core/payment/hold_records.go",
-			original: "restarted.expiresAtMs = cmp.Or(", replacement: "_ = cmp.Or(",
+			original: "restarted.expiresAtMs = min(", replacement: "_ = min(",
 			testPackage: "core/engine", testName: "TestClocksAtBackupChangeNoRestoredHold",
 		},
 		{

@@ -14,7 +14,7 @@ func init() {
 		},
 		{
 			name: "ambiguous_hold_is_captured_without_expires_at", file: "core/payment/expires_at.go",
-			original: "firstExpiresAtMs == 0 && open", replacement: "false && open",
+			original: "firstExpiresAtMs == 0 && s.", replacement: "false && s.",
 			testPackage: "core/engine", testName: "TestCaptureOfAmbiguousHoldNeedsFirstExpiry",
 		},
 		{
@@ -26,6 +26,11 @@ func init() {
 			name: "lost_hold_trusts_fast_clock", file: "core/payment/lost_hold.go",
 			original: "firstSentMs-command.MaxRequestIDLead.Milliseconds())", replacement: "firstSentMs)",
 			testPackage: "core/engine", testName: "TestCaptureOfAmbiguousHoldNeedsFirstExpiry",
+		},
+		{
+			name: "restore_without_backup_time_gives_second_timeout", file: "core/payment/lost_hold.go",
+			original: "return r.computeMinStartMs(firstSentMs) + open.timeoutMs", replacement: "return 0",
+			testPackage: "core/engine", testName: "TestCaptureAfterRestoreAtVersion5",
 		},
 	}...)
 }

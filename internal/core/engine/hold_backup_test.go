@@ -41,6 +41,10 @@ func (c *paymentCluster) restoreRecordsAfter(t *testing.T, id quorum.NodeID, del
 		step := arguments.BuildCommand()
 		step.ShardCount = 2
 		restored.ExpectStatus(restored.Submit(1, step), command.StatusOK)
+		if arguments.Step == command.RestoreBegin { // the fence distinguishes the backup's holds from resent ones
+			fence := command.FenceArguments{HorizonMs: restored.getUnixMs(), VersionFloor: uint64(restored.getUnixMs()) * 1000}
+			restored.ExpectStatus(restored.Submit(1, fence.BuildCommand()), command.StatusOK)
+		}
 	}
 	return restored
 }

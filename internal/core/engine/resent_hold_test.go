@@ -16,13 +16,17 @@ const resentHoldTimeout = time.Minute
 
 // startRestoredCluster returns a cluster whose restore has just finished, with a balance in each key.
 func startRestoredCluster(t *testing.T) *paymentCluster {
-	return startClusterFromBackup(t, 0)
+	return startClusterFromBackup(t, time.Millisecond)
 }
 
 // startClusterFromBackup is startRestoredCluster for a backup of backupAge. With 0, the restore records no time of the backup.
 func startClusterFromBackup(t *testing.T, backupAge time.Duration) *paymentCluster {
+	return restoreClusterAtVersion(t, protocol.Latest, backupAge)
+}
+
+func restoreClusterAtVersion(t *testing.T, version protocol.Version, backupAge time.Duration) *paymentCluster {
 	c := &paymentCluster{cluster: createCluster(t), from: []byte("from"), to: []byte("to")}
-	c.clusterMap.ProtocolVersion = protocol.Latest
+	c.clusterMap.ProtocolVersion = version
 	c.sendMap(allNodes...)
 	c.waitForRecovery(allNodes...)
 	horizons := command.RestoreArguments{Step: command.RestoreIdentityHorizons, BackupID: 1, Records: new(outcome.Horizons).AppendTo(nil)}
@@ -183,4 +187,54 @@ func TestCaptureOfNewDatedHoldNeedsNoExpiry(t *testing.T) {
 	c.Advance(command.MaxRequestIDLead + 10*time.Second)
 	c.openHoldSentAt("after the horizon", c.getUnixMs()-5000, 1)
 	c.expectCaptureDecided("after the horizon", 0)
+}
+
+func TestCaptureAfterRestoreAtVersion5(t *testing.T) {
+	t.Parallel()
+	// Each is the lead of first_sent_at over the time of the resend.
+	leads := map[string]time.Duration{"undated": 0, "clock still ahead": time.Minute, "dated after the restore": -2 * time.Second, "dated before the restore": -15 * time.Second}
+	for name, lead := range leads {
+		t.Run(name, func(t *testing.T) {
+			c := restoreClusterAtVersion(t, protocol.Version5, 0)
+			c.Advance(5 * time.Second)
+			var firstSentMs int64
+			if lead != 0 {
+				firstSentMs = c.getUnixMs() + lead.Milliseconds()
+			}
+			expiresAtMs := c.openHoldSentAt("lost", firstSentMs, 1)
+			c.openHoldSentAt("fresh", c.getUnixMs(), 1)
+			c.Advance(5 * time.Second)
+			c.expectCaptureRefused("lost", 0, command.StatusInvalid)
+
+			c.sendLatestVersion(allNodes...)
+			c.Advance(3 * time.Second)
+			c.expectCaptureRefused("lost", 0, command.StatusInvalid)
+			c.expectCaptureDecided("lost", expiresAtMs)
+			c.expectCaptureDecided("fresh", 0)
+			c.expectEqualReplicas()
+		})
+	}
+}
+
+func TestHoldWithLegsIsAmbiguousWithoutBackupTime(t *testing.T) {
+	t.Parallel()
+	c := startClusterFromBackup(t, 0)
+	c.convertToAccount(1, c.from)
+	c.openHoldSentAt("lost", 0, 2)
+	c.expectCaptureRefused("lost", 0, command.StatusInvalid)
+}
+
+func TestCaptureDatesUndatedHoldAfterRestoreAtVersion5(t *testing.T) {
+	t.Parallel()
+	c := restoreClusterAtVersion(t, protocol.Version5, 0)
+	c.Advance(5 * time.Second)
+	openedAtMs := c.getUnixMs()
+	c.openHoldSentAt("order", 0, 1)
+	capture := c.buildPayment(command.Capture, "order")
+	capture.Capture.Amount = 0
+	capture.FirstSentMs = openedAtMs - 10_000
+	c.ExpectStatus(c.submitByKey(1, capture), command.StatusInvalid)
+	capture.FirstSentMs = openedAtMs
+	c.submitByKey(1, capture)
+	c.WaitUntil("the hold is captured", func() bool { return c.getStatus(1).Store.Payments.TransitCount == 1 })
 }

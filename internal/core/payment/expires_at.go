@@ -180,7 +180,7 @@ func (s *State) RefuseLateCapture(closing *command.Command, now WallTime, isOuta
 	}
 	remainingMs := open.deadlineMs - s.clock.logged.Ms
 	if limit.measureCaptureTimeMs(now, remainingMs) > 0 {
-		return firstExpiresAtMs == 0 && open.refuseAmbiguousCapture(now, remainingMs, result)
+		return firstExpiresAtMs == 0 && s.refuseAmbiguousCapture(open, closing, now, remainingMs, result)
 	}
 	result.SetError(command.StatusUnavailable, fmt.Sprintf("the hold's expires_at is %s, and the wall clocks of the nodes and the caller, which read up to %s, "+
 		"do not show that time to be ahead: void the hold, let it expire, or correct the clocks if they are wrong",

@@ -17,6 +17,8 @@ type RecordOptions struct {
 	// OmitsExpiresAt selects the records of format version 4. They have a margin instead, by the wall time Now, and no first_sent_at or origin.
 	OmitsExpiresAt bool
 	Now            WallTime
+	// MaxRestoredVersion is at least the version of every hold that a restore has loaded. The store sets it.
+	MaxRestoredVersion uint64
 }
 
 // YieldHoldRecords yields the backup record of each hold. Each is valid until the next one.
@@ -27,6 +29,9 @@ func (s *View) YieldHoldRecords(yield func(stateformat.Record) bool, options Rec
 			restarted.creditOrigin = nil
 		}
 		limit := s.clock.getCaptureLimit(open)
+		if open.version > options.MaxRestoredVersion {
+			limit = s.keepAmbiguity(open, restarted, limit)
+		}
 		switch {
 		case open.IsRefund():
 		case limit.expiresAtMs == 0:
@@ -34,7 +39,7 @@ func (s *View) YieldHoldRecords(yield func(stateformat.Record) bool, options Rec
 		case options.OmitsExpiresAt:
 			restarted.legacyMarginMs = s.computeMarginMs(open, limit, restarted.timeoutMs, options)
 		default:
-			restarted.expiresAtMs = cmp.Or(s.clock.boundExpiresAtMs(open), limit.expiresAtMs)
+			restarted.expiresAtMs = min(cmp.Or(s.clock.boundExpiresAtMs(open), limit.expiresAtMs), limit.expiresAtMs)
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/ledger"
 	"bunting.example/wqkv/internal/core/outcome"
@@ -21,6 +22,8 @@ type View struct {
 	clock      holdClock
 
 	minMarkedVersion uint64
+	version          protocol.Version
+	restoreTimes     restoreTimes
 }
 
 // OpenView audits s, and copies one pointer for each hold and each transfer.
@@ -34,6 +37,8 @@ func (s *State) OpenView() View {
 		clock:       s.clock,
 
 		minMarkedVersion: s.minMarkedVersion,
+		version:          s.version,
+		restoreTimes:     s.getRestoreTimes(),
 	}
 }
 

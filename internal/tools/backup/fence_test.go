@@ -51,3 +51,14 @@ func TestRestoreKeepsIdempotencyHorizonOfOldBackup(t *testing.T) {
 		}
 	}
 }
+
+func TestBackupOfShardRestoredWithoutBackupTimeHasNone(t *testing.T) {
+	now := time.Now()
+	for maxVersion, expectedMs := range map[uint64]int64{1000: now.Add(-maxBackupTimeError).UnixMilli(), uint64(now.UnixMicro()): 0} {
+		manifest := &Manifest{StartedAt: now, Consistency: ConsistencySnapshot, Shards: []ShardFile{{MaxVersion: maxVersion}}}
+		timeMs := (&Backup{Manifest: manifest, shards: make([]verifiedShard, 1)}).getBackupTimeMs(now)
+		if timeMs != expectedMs {
+			t.Errorf("with max_version %d the backup's time is %d, expected %d", maxVersion, timeMs, expectedMs)
+		}
+	}
+}

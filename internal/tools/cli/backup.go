@@ -208,7 +208,7 @@ Accounts, default_asset, idempotency keys, history and holds carry over, and the
 	// It lets a restore lower the retention. It is off because a later resend then applies again; see journal/k53-restore-into-shorter-retention.md.
 	command.Flags().BoolVar(&options.AcceptsShorterRetention, "accept-shorter-retention", false, "restore into a cluster that forgets idempotency keys or history earlier than the backup's cluster")
 	// It lets an upgrade be undone. It is off because a lost hold can then be captured late; see journal/k422-resent-hold-gets-second-timeout.md.
-	command.Flags().BoolVar(&options.AcceptsOlderProtocol, "accept-older-protocol", false, "restore into a cluster below protocol version 6, where a lost hold can be captured late")
+	command.Flags().BoolVar(&options.AcceptsOlderProtocol, "accept-older-protocol", false, "restore into a cluster below protocol version 6, where nodes of this release refuse the Capture of a hold without first_sent_at, and earlier ones can capture a lost hold late")
 	// It recovers the only copy of a cluster. It is off because the balances are then wrong; see journal/snapshot.md.
 	acceptsUnmatched := command.Flags().Bool("accept-unmatched", false, "restore a backup that has only one half of some transfers, and so does not conserve money")
 	isDryRun := command.Flags().Bool("dry-run", false, "verify the backup without contacting a cluster")
