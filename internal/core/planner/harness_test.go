@@ -225,6 +225,10 @@ func (s *simulation) checkProposal(shard *modelShard, action Action) {
 	if err != nil || readyVotes < action.Table.WriteThreshold {
 		s.t.Errorf("shard %d: %+v has %d ready votes, policy error %v", shard.ID, action, readyVotes, err)
 	}
+	keepsZones := survivesZoneLoss(shard.Table, s.clusterMap) && survivesZoneLoss(BuildInitialTable(s.clusterMap, shard.ID), s.clusterMap)
+	if keepsZones && !survivesZoneLoss(action.Table, s.clusterMap) {
+		s.t.Errorf("shard %d: %+v has a critical zone, and neither the current nor the intended table has one", shard.ID, action)
+	}
 }
 
 // findMaximum returns the highest value of a counter over all shards.

@@ -12,6 +12,17 @@ import (
 // minZoneCount is the number of zones from which the zone rule applies.
 const minZoneCount = 3
 
+// zoneScope selects the tables to which the zone rule applies.
+type zoneScope uint8
+
+const (
+	// zoneScopeSpread selects the tables whose members span at least minZoneCount zones.
+	zoneScopeSpread zoneScope = iota
+	// zoneScopeAll is for a move, which could otherwise escape the rule by removing the last member of a zone.
+	zoneScopeAll
+	zoneScopeNone
+)
+
 // policy contains the limits that a table must satisfy beyond quorum intersection.
 type policy struct {
 	minWriteCopies, failureMargin int
@@ -59,8 +70,8 @@ func ComputeFailureMargin(table quorum.Table) int {
 }
 
 // findCriticalZone returns the index of a member whose zone's loss leaves fewer than
-// W votes, or -1. zones is parallel to table.Members.
-func findCriticalZone(table quorum.Table, zones []string) int {
+// W votes, or -1, also if the zone rule does not apply in scope. zones is parallel to table.Members.
+func findCriticalZone(table quorum.Table, zones []string, scope zoneScope) int {
 	critical, zoneCount, spareVotes := -1, 0, table.SumVotes()-table.WriteThreshold
 	for index, zone := range zones {
 		if slices.Index(zones, zone) != index {
@@ -77,7 +88,7 @@ func findCriticalZone(table quorum.Table, zones []string) int {
 			critical = index
 		}
 	}
-	if zoneCount < minZoneCount {
+	if scope == zoneScopeNone || scope == zoneScopeSpread && zoneCount < minZoneCount {
 		return -1
 	}
 	return critical
@@ -150,7 +161,7 @@ func CheckTable(table quorum.Table, clusterMap *placement.Map, unhealthy func(qu
 		return fmt.Errorf("failure_margin: %d voters can fail with W=%d votes left (min_write_copies is %d), expected at least %d",
 			margin, table.WriteThreshold, limits.minWriteCopies, limits.failureMargin)
 	}
-	if critical := findCriticalZone(table, zones); critical >= 0 {
+	if critical := findCriticalZone(table, zones, zoneScopeSpread); critical >= 0 {
 		return fmt.Errorf("zone rule: losing zone %q leaves fewer than W=%d votes", zones[critical], table.WriteThreshold)
 	}
 	return checkReadThreshold(table, limits)

@@ -165,8 +165,20 @@ func (s *shardPlan) countDomainExcess(leaver, joiner *member) int {
 	for _, id := range s.intended {
 		intended = append(intended, s.clusterMap.FindNode(id))
 	}
-	return quorum.MaxMembers*countExcess(actual, intended, func(a, b *placement.Node) bool { return a.Zone == b.Zone }) +
+	zoneExcess := countExcess(actual, intended, func(a, b *placement.Node) bool { return a.Zone == b.Zone })
+	if zoneExcess == 0 && !spansEnoughZones(actual) && spansEnoughZones(intended) {
+		zoneExcess = 1 // six replicas in zones of 3, 2 and 1 would fit into two zones
+	}
+	return quorum.MaxMembers*zoneExcess +
 		countExcess(actual, intended, func(a, b *placement.Node) bool { return a.Machine != "" && a.Machine == b.Machine && a.Zone == b.Zone })
+}
+
+func spansEnoughZones(nodes []*placement.Node) bool {
+	zoneCount := 0
+	for index, node := range nodes {
+		zoneCount += countIf(!slices.ContainsFunc(nodes[:index], func(earlier *placement.Node) bool { return earlier.Zone == node.Zone }))
+	}
+	return zoneCount >= minZoneCount
 }
 
 func countExcess(actual, intended []*placement.Node, sharesDomain func(a, b *placement.Node) bool) int {

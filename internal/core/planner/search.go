@@ -63,9 +63,8 @@ type tableSearch struct {
 	settings placement.Settings
 	members  []member
 	// weighted is false if votes must be equal regardless of health.
-	weighted bool
-	// ignoresZones suspends the zone rule.
-	ignoresZones bool
+	weighted  bool
+	zoneScope zoneScope
 }
 
 func (s *tableSearch) buildLimits() policy {
@@ -128,7 +127,7 @@ func (s *tableSearch) scoreTable(table quorum.Table, limits policy) score {
 	result[copiesDeficit] = max(limits.minWriteCopies-copies, 0)
 	result[minorityReads] = countIf(table.ReadThreshold < computeMinReadThreshold(table, limits))
 	result[marginDeficit] = max(limits.failureMargin-margin, 0)
-	result[zoneViolation] = countIf(!s.ignoresZones && findCriticalZone(table, zones[:len(s.members)]) >= 0)
+	result[zoneViolation] = countIf(findCriticalZone(table, zones[:len(s.members)], s.zoneScope) >= 0)
 	result[blocksReboot] = countIf(table.ReadThreshold < s.findRebootReadThreshold(table))
 	result[needsSlowVoter] = countIf(fastVotes < table.WriteThreshold)
 	result[totalVotes], result[heaviestVotes] = table.SumVotes(), maxVotes

@@ -18,12 +18,20 @@ func (s *shardPlan) buildSearch(members []member) tableSearch {
 // violate the policy, and then found is false.
 func (s *shardPlan) findNextTable(members []member) (table quorum.Table, best, current score, found bool) {
 	before, after := s.buildSearch(s.members), s.buildSearch(members)
-	// The zone rule cannot stop a move that has yet to reach enough zones, or that leaves them.
-	after.ignoresZones = len(members) != len(s.members) &&
-		(!survivesZoneLoss(s.view.Table, s.clusterMap) || !survivesZoneLoss(BuildInitialTable(s.clusterMap, s.view.ID), s.clusterMap))
+	if len(members) != len(s.members) {
+		after.zoneScope = s.chooseZoneScopeOfMove()
+	}
 	current = before.scoreTable(s.view.Table, before.buildLimits())
 	table, best, found = after.findBestTable()
 	return table, best, current, found && !best.weakensPolicy(&current)
+}
+
+// chooseZoneScopeOfMove exempts a move that has yet to reach enough zones, or that the map leads out of them.
+func (s *shardPlan) chooseZoneScopeOfMove() zoneScope {
+	if survivesZoneLoss(s.view.Table, s.clusterMap) && survivesZoneLoss(BuildInitialTable(s.clusterMap, s.view.ID), s.clusterMap) {
+		return zoneScopeAll
+	}
+	return zoneScopeNone
 }
 
 // isManualInForce reports that an operator set the table recently and that all its voters are fast.
