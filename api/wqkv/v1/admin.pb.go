@@ -953,10 +953,12 @@ func (x *NodeInfo) GetUptimeNs() int64 {
 type InitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// host:port of every node, as nodes and clients reach it.
-	Addresses     []string         `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	Settings      *ClusterSettings `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Addresses []string         `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Settings  *ClusterSettings `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Accepts three or more zones although the loss of one would stop a shard.
+	AllowCriticalZones bool `protobuf:"varint,3,opt,name=allow_critical_zones,json=allowCriticalZones,proto3" json:"allow_critical_zones,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *InitRequest) Reset() {
@@ -1001,6 +1003,13 @@ func (x *InitRequest) GetSettings() *ClusterSettings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *InitRequest) GetAllowCriticalZones() bool {
+	if x != nil {
+		return x.AllowCriticalZones
+	}
+	return false
 }
 
 type InitResponse struct {
@@ -3275,9 +3284,11 @@ type DrainNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// From IdentifyNode. Zero means the newest node of that name.
-	NodeId        uint64 `protobuf:"fixed64,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NodeId uint64 `protobuf:"fixed64,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Accepts that fewer shards survive the loss of a zone afterwards. A faulty node can leave without it.
+	AllowCriticalZones bool `protobuf:"varint,3,opt,name=allow_critical_zones,json=allowCriticalZones,proto3" json:"allow_critical_zones,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DrainNodeRequest) Reset() {
@@ -3324,13 +3335,22 @@ func (x *DrainNodeRequest) GetNodeId() uint64 {
 	return 0
 }
 
+func (x *DrainNodeRequest) GetAllowCriticalZones() bool {
+	if x != nil {
+		return x.AllowCriticalZones
+	}
+	return false
+}
+
 type RemoveNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// As in DrainNodeRequest.
-	NodeId        uint64 `protobuf:"fixed64,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NodeId uint64 `protobuf:"fixed64,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// As in DrainNodeRequest.
+	AllowCriticalZones bool `protobuf:"varint,3,opt,name=allow_critical_zones,json=allowCriticalZones,proto3" json:"allow_critical_zones,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RemoveNodeRequest) Reset() {
@@ -3377,15 +3397,24 @@ func (x *RemoveNodeRequest) GetNodeId() uint64 {
 	return 0
 }
 
+func (x *RemoveNodeRequest) GetAllowCriticalZones() bool {
+	if x != nil {
+		return x.AllowCriticalZones
+	}
+	return false
+}
+
 type ReplaceNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// host:port of the new node, which has a new name.
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// As in DrainNodeRequest.
-	NodeId        uint64 `protobuf:"fixed64,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NodeId uint64 `protobuf:"fixed64,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// As in DrainNodeRequest.
+	AllowCriticalZones bool `protobuf:"varint,4,opt,name=allow_critical_zones,json=allowCriticalZones,proto3" json:"allow_critical_zones,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReplaceNodeRequest) Reset() {
@@ -3437,6 +3466,13 @@ func (x *ReplaceNodeRequest) GetNodeId() uint64 {
 		return x.NodeId
 	}
 	return 0
+}
+
+func (x *ReplaceNodeRequest) GetAllowCriticalZones() bool {
+	if x != nil {
+		return x.AllowCriticalZones
+	}
+	return false
 }
 
 type MembershipResponse struct {
@@ -4545,10 +4581,11 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x11advertise_address\x18\x0f \x01(\tR\x10advertiseAddress\x12,\n" +
 	"\x12is_unadmitted_copy\x18\x10 \x01(\bR\x10isUnadmittedCopy\x12\x17\n" +
 	"\anode_id\x18\x15 \x01(\x06R\x06nodeId\x12\x1b\n" +
-	"\tuptime_ns\x18\x1e \x01(\x03R\buptimeNs\"a\n" +
+	"\tuptime_ns\x18\x1e \x01(\x03R\buptimeNs\"\x93\x01\n" +
 	"\vInitRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x124\n" +
-	"\bsettings\x18\x02 \x01(\v2\x18.wqkv.v1.ClusterSettingsR\bsettings\"\xf9\x02\n" +
+	"\bsettings\x18\x02 \x01(\v2\x18.wqkv.v1.ClusterSettingsR\bsettings\x120\n" +
+	"\x14allow_critical_zones\x18\x03 \x01(\bR\x12allowCriticalZones\"\xf9\x02\n" +
 	"\fInitResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
@@ -4776,17 +4813,20 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x13IdentifyNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"/\n" +
 	"\x14IdentifyNodeResponse\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\"?\n" +
+	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\"q\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\"@\n" +
+	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x120\n" +
+	"\x14allow_critical_zones\x18\x03 \x01(\bR\x12allowCriticalZones\"r\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\"[\n" +
+	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x120\n" +
+	"\x14allow_critical_zones\x18\x03 \x01(\bR\x12allowCriticalZones\"\x8d\x01\n" +
 	"\x12ReplaceNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
-	"\anode_id\x18\x03 \x01(\x06R\x06nodeId\"\x9c\x02\n" +
+	"\anode_id\x18\x03 \x01(\x06R\x06nodeId\x120\n" +
+	"\x14allow_critical_zones\x18\x04 \x01(\bR\x12allowCriticalZones\"\x9c\x02\n" +
 	"\x12MembershipResponse\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12\x12\n" +

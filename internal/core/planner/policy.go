@@ -94,18 +94,6 @@ func findCriticalZone(table quorum.Table, zones []string, scope zoneScope) int {
 	return critical
 }
 
-// survivesZoneLoss reports that W votes remain without any one zone, however few zones there are.
-func survivesZoneLoss(table quorum.Table, clusterMap *placement.Map) bool {
-	votesByZone := map[string]int{}
-	for _, entry := range table.Members {
-		zone := (&member{node: clusterMap.FindNode(entry.Node)}).getZone()
-		if votesByZone[zone] += entry.Votes; votesByZone[zone] > table.SumVotes()-table.WriteThreshold {
-			return false
-		}
-	}
-	return true
-}
-
 // computeMinReadThreshold returns the lowest R that intersects every write quorum and exceeds the votes of any minority.
 // It exceeds the total votes if a minority has them all.
 func computeMinReadThreshold(table quorum.Table, limits policy) int {

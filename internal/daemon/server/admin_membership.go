@@ -68,9 +68,11 @@ func (s *server) AddNodes(ctx context.Context, request *connect.Request[wqkvv1.A
 		}
 	}
 	if len(newNodes) > 0 {
+		previous := clusterMap
 		if clusterMap, err = s.registerNodes(ctx, newNodes, newInfos); err != nil {
 			return nil, err
 		}
+		response.Warning = describeAddedExposure(previous, clusterMap)
 	}
 	response.MapVersion = clusterMap.Version
 	return connect.NewResponse(response), nil
@@ -154,6 +156,21 @@ func (s *server) checkReplicaLimit(ctx context.Context, current, next *placement
 	return "", fmt.Errorf("%w: add more nodes to its zone", err)
 }
 
+// checkDeparture judges next, in which the node called departingName has no replicas.
+func (s *server) checkDeparture(ctx context.Context, current, next *placement.Map, departingName string, allowsCriticalZones bool) (warning string, err error) {
+	limitWarning, err := s.checkReplicaLimit(ctx, current, next, departingName)
+	if err != nil {
+		return "", err
+	}
+	zoneWarning, err := checkDepartureZones(current, next, departingName, func() bool {
+		return allowsCriticalZones || s.isNodeFaulty(ctx, current, departingName) // a repair must always be possible
+	})
+	if limitWarning != "" && zoneWarning != "" {
+		return limitWarning + "; " + zoneWarning, err
+	}
+	return cmp.Or(limitWarning, zoneWarning), err
+}
+
 func hasState(clusterMap *placement.Map, name string, state placement.NodeState) bool {
 	node := clusterMap.FindNodeByName(name)
 	return node != nil && node.State == state
@@ -188,12 +205,12 @@ func findDepartingNode(clusterMap *placement.Map, name string, id quorum.NodeID)
 }
 
 func (s *server) DrainNode(ctx context.Context, request *connect.Request[wqkvv1.DrainNodeRequest]) (*membershipResponse, error) {
-	response, _, err := s.drainNode(ctx, request.Msg.Node, quorum.NodeID(request.Msg.NodeId))
+	response, _, err := s.drainNode(ctx, request.Msg.Node, quorum.NodeID(request.Msg.NodeId), request.Msg.AllowCriticalZones)
 	return response, err
 }
 
 // drainNode also returns the node that it has found, which is draining or removed.
-func (s *server) drainNode(ctx context.Context, name string, id quorum.NodeID) (*membershipResponse, *placement.Node, error) {
+func (s *server) drainNode(ctx context.Context, name string, id quorum.NodeID, allowsCriticalZones bool) (*membershipResponse, *placement.Node, error) {
 	var warning string
 	clusterMap, err := s.changeMap(ctx, func(current *placement.Map) (*placement.Map, error) {
 		departing, err := findDepartingNode(current, name, id)
@@ -206,7 +223,7 @@ func (s *server) drainNode(ctx context.Context, name string, id quorum.NodeID) (
 		}
 		next, err := current.DrainNode(name)
 		if err == nil {
-			warning, err = s.checkReplicaLimit(ctx, current, next, name)
+			warning, err = s.checkDeparture(ctx, current, next, name, allowsCriticalZones)
 		}
 		return next, err
 	})
@@ -225,7 +242,7 @@ func (s *server) drainNode(ctx context.Context, name string, id quorum.NodeID) (
 // RemoveNode marks the node removed only when no vote table names it, because peers disconnect from a removed node.
 func (s *server) RemoveNode(ctx context.Context, request *connect.Request[wqkvv1.RemoveNodeRequest]) (*membershipResponse, error) {
 	name := request.Msg.Node
-	response, drained, err := s.drainNode(ctx, name, quorum.NodeID(request.Msg.NodeId))
+	response, drained, err := s.drainNode(ctx, name, quorum.NodeID(request.Msg.NodeId), request.Msg.AllowCriticalZones)
 	if err != nil || !response.Msg.Done || drained.State == placement.Removed {
 		return response, err
 	}
@@ -267,7 +284,7 @@ func (s *server) ReplaceNode(ctx context.Context, request *connect.Request[wqkvv
 		}
 		next, err := current.ReplaceNode(name, nodes[0])
 		if err == nil {
-			warning, err = s.checkReplicaLimit(ctx, current, next, name)
+			warning, err = s.checkDeparture(ctx, current, next, name, request.Msg.AllowCriticalZones)
 		}
 		if err != nil {
 			return nil, err

@@ -17,6 +17,8 @@ import (
 type departingNode struct {
 	name string
 	id   uint64
+	// allowsCriticalZones is the flag --allow-critical-zones.
+	allowsCriticalZones bool
 }
 
 func identifyDepartingNode(ctx context.Context, admin *failoverClient, name string) (departingNode, error) {
@@ -24,9 +26,9 @@ func identifyDepartingNode(ctx context.Context, admin *failoverClient, name stri
 	if connect.CodeOf(err) == connect.CodeUnimplemented && !admin.clusterMap.Supports(protocol.Version6) {
 		// That node runs the previous release, so no name has been reused yet.
 		admin.failedAddresses = nil
-		return departingNode{name, uint64(placement.DeriveNodeID(name))}, nil
+		return departingNode{name: name, id: uint64(placement.DeriveNodeID(name))}, nil
 	}
-	return departingNode{name, response.GetNodeId()}, err
+	return departingNode{name: name, id: response.GetNodeId()}, err
 }
 
 // callForNodeID is callWithFailover for the request that buildRequest returns. It passes 0 for id while the cluster
@@ -46,13 +48,13 @@ func callForNodeID[Request any](ctx context.Context, admin *failoverClient, meth
 
 func callDrainNode(ctx context.Context, admin *failoverClient, departing departingNode, _ []string) (*wqkvv1.MembershipResponse, error) {
 	return callForNodeID(ctx, admin, wqkvv1connect.AdminClient.DrainNode, departing.id, func(id uint64) *wqkvv1.DrainNodeRequest {
-		return &wqkvv1.DrainNodeRequest{Node: departing.name, NodeId: id}
+		return &wqkvv1.DrainNodeRequest{Node: departing.name, NodeId: id, AllowCriticalZones: departing.allowsCriticalZones}
 	})
 }
 
 func callRemoveNode(ctx context.Context, admin *failoverClient, departing departingNode, _ []string) (*wqkvv1.MembershipResponse, error) {
 	return callForNodeID(ctx, admin, wqkvv1connect.AdminClient.RemoveNode, departing.id, func(id uint64) *wqkvv1.RemoveNodeRequest {
-		return &wqkvv1.RemoveNodeRequest{Node: departing.name, NodeId: id}
+		return &wqkvv1.RemoveNodeRequest{Node: departing.name, NodeId: id, AllowCriticalZones: departing.allowsCriticalZones}
 	})
 }
 
@@ -61,7 +63,7 @@ func callReplaceNode(ctx context.Context, admin *failoverClient, departing depar
 		return nil, newUsageError("got %d addresses, expected 1", len(addresses))
 	}
 	response, err := callForNodeID(ctx, admin, wqkvv1connect.AdminClient.ReplaceNode, departing.id, func(id uint64) *wqkvv1.ReplaceNodeRequest {
-		return &wqkvv1.ReplaceNodeRequest{Node: departing.name, NodeId: id, Address: addresses[0]}
+		return &wqkvv1.ReplaceNodeRequest{Node: departing.name, NodeId: id, AllowCriticalZones: departing.allowsCriticalZones, Address: addresses[0]}
 	})
 	if err == nil {
 		_, err = admin.admitDirectly(ctx, addresses)
