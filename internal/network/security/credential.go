@@ -228,6 +228,8 @@ func (c *Credential) BuildServerConfig() *tls.Config {
 			ClientAuth:             tls.VerifyClientCertIfGiven,
 			ClientCAs:              current.roots,
 			SessionTicketsDisabled: true,
+			// A new connection would otherwise split a probe of its path into small packets.
+			DynamicRecordSizingDisabled: true,
 		}, nil
 	}}
 }
@@ -236,6 +238,8 @@ func (c *Credential) BuildServerConfig() *tls.Config {
 func (c *Credential) BuildClientConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
+		// As in BuildServerConfig.
+		DynamicRecordSizingDisabled: true,
 		// RootCAs cannot change after first use, so VerifyConnection replaces the built-in verification.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {

@@ -55,6 +55,12 @@ func (s *polledStream) sendFrame(payload []byte) bool {
 	return err == nil
 }
 
+func (s *polledStream) sendEncoded(frames []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, _ = s.stream.Write(frames) // the reader sees the failure too
+}
+
 // Serve passes each received payload to handleFrame, which borrows it and must not block,
 // until that or the connection fails. It then closes the connection and returns the error.
 // If pauseBytes is positive, nothing is read while more than that is unsent.

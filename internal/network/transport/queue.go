@@ -47,6 +47,16 @@ func (q *sendQueue) pushFrame(payload []byte) bool {
 	return accepted
 }
 
+func (q *sendQueue) pushEncoded(frames []byte) {
+	q.mutex.Lock()
+	if !q.closed {
+		q.pending = append(q.pending, frames...)
+		q.pendingBytes.Store(int64(len(q.pending)))
+	}
+	q.mutex.Unlock()
+	q.nonEmpty.Signal()
+}
+
 // takeBatch waits for frames and returns all of them, valid until the next call.
 // It returns nil once the queue is closed.
 func (q *sendQueue) takeBatch() []byte {

@@ -1,0 +1,24 @@
+# K344: a leader behind a path that drops full-size packets kept its shards
+
+**Found by** an independent model-run test of the core.
+
+**Symptom.** All packets above 1,400 bytes to and from one of seven nodes were lost. No write of 3,000 bytes to its shards completed while that lasted, and small writes took seconds or failed.
+
+**Cause.** The large requests never reached the leader, so its frames to its followers stayed small, and they found it healthy. [The padded handshake](mostly-down-nodes.md) tests only new connections, and only up to 2 KiB.
+
+**Fix.** Each end of a peer connection writes 9 KiB at once when it starts, and after every 4 s without a frame as large. TCP delivers in order, so on such a path the heartbeats stall behind that write. The existing rules do the rest: the peer is down after 120 ms, its shards elect other leaders, and it stays down, because every new connection stalls too.
+
+The probe consists of empty frames, which every release discards as keepalives. So it needs no format number, and works during an upgrade. Go's TLS begins a connection with small records, each in a write of its own, so that is now off.
+
+| Option | Verdict |
+|---|---|
+| Pad the takeover probe | Rejected on paper: it is sent when a node is late, so it adds load to a busy one, and it tests only the successor's link |
+| Count a leader as late while relayed writes stay unanswered | Rejected on paper: a full queue or a waiting payment looks the same, so overload would start elections |
+| 2 KiB | It misses a jumbo link whose path has a lower limit |
+| A timer for each connection | Built first, and it passed the script. Three probes at once take 150 ms at 1.5 Mbit/s, which exceeds the time to a verdict. A node now sends at most one in 250 ms |
+
+**Cost.** 2.3 KB/s for each direction of a connection with small frames, and at most 37 KB/s for a node. A node with over 16 peers takes proportionally longer to test them all. Below about 700 kbit/s, one probe delays the heartbeats enough for a brief verdict of down. A frame costs one more comparison.
+
+**Limit.** A path that is faulty only between a client and a leader is not seen by the peers. The router must relay around it.
+
+**Tests.** `TestLeaderLosesItsShardsWhenItsPathBeginsToDropLargePackets`, `TestPathIsProbedUnlessLargeFramesUseIt`, `TestProbesOfManyPeersTakeTurns`.
