@@ -133,6 +133,30 @@ func (c *Catalog) Expire(horizon Time) {
 	}
 }
 
+// GetFirstTail returns the oldest tail that has not expired as a whole.
+func (c *Catalog) GetFirstTail() uint64 {
+	if len(c.runs) == 0 {
+		return c.lastTail + 1
+	}
+	return c.runs[0].tails.First
+}
+
+// GetRemovalHorizon returns an argument for Expire with which an earlier version of c loses no file that c lists.
+func (c *Catalog) GetRemovalHorizon() Time {
+	// A merge keeps its sources, even those whose records have all expired.
+	if len(c.runs) > 0 && c.runs[0].isMerging() {
+		return 0
+	}
+	return c.expiryHorizon
+}
+
+// ExpireTails removes the runs that end before firstTail, which is the GetFirstTail of a later version of c.
+func (c *Catalog) ExpireTails(firstTail uint64) {
+	for len(c.runs) > 0 && c.runs[0].tails.Last < firstTail {
+		c.runs = c.runs[1:]
+	}
+}
+
 // DropFile gives up a file that has no good copy, and raises the horizon above its records.
 // It reports false if the catalog has no such file.
 func (c *Catalog) DropFile(name Name) bool {

@@ -33,6 +33,8 @@ type formerMember struct {
 	catalog catalogID
 	// sequence and index are those of the first offer after the request. Its echoes show that this node still leads.
 	sequence, index uint64
+	// isConfirmed means that a write quorum has echoed that offer.
+	isConfirmed bool
 }
 
 func (c *coordinator) receiveReleaseRequest(from quorum.NodeID, releaseID uint64, catalog catalogID) {
@@ -47,6 +49,7 @@ func (c *coordinator) receiveReleaseRequest(from quorum.NodeID, releaseID uint64
 	}
 	requester.catalog = catalog
 	requester.heardAt = c.shard.getNow()
+	c.inviteFileQuery(requester)
 }
 
 func (c *coordinator) advanceReleases() {
@@ -61,6 +64,8 @@ func (c *coordinator) advanceReleases() {
 			former.index = s.state.AppliedIndex
 			c.hasNews = true
 		}
+		hasEchoed := func(member *memberState) bool { return member.report.offerSequence >= former.sequence }
+		former.isConfirmed = former.isConfirmed || c.isWriteQuorum(hasEchoed)
 	}
 	c.formerMembers = slices.DeleteFunc(c.formerMembers, func(former formerMember) bool {
 		hasAllFiles := func(member *memberState) bool {
@@ -123,7 +128,7 @@ func (c *coordinator) isShortOfCopies() bool {
 		return true
 	}
 	for _, node := range s.replica.ListIntendedMembers() {
-		if !c.isFormerMember(node) && c.findMember(node) == nil {
+		if !c.hasKeeper(node) && c.findMember(node) == nil {
 			return true
 		}
 	}
@@ -131,8 +136,13 @@ func (c *coordinator) isShortOfCopies() bool {
 	return needsOldFiles || !c.isWriteQuorum(c.hasAvailableFiles)
 }
 
-func (c *coordinator) isFormerMember(node quorum.NodeID) bool {
-	return slices.ContainsFunc(c.formerMembers, func(former formerMember) bool { return former.node == node })
+func (c *coordinator) hasKeeper(node quorum.NodeID) bool {
+	return slices.ContainsFunc(c.formerMembers, func(former formerMember) bool { return former.node == node && c.isKeeper(former) })
+}
+
+// isKeeper reports that former is to return, and has the archive as of its catalog.
+func (c *coordinator) isKeeper(former formerMember) bool {
+	return c.shard.isIntended(former.node) && (former.catalog != catalogID{} || !c.shard.exchangesCatalogIDs())
 }
 
 func (c *coordinator) noteAbsentMembers() {

@@ -43,7 +43,7 @@ func (s *Shard) updateFlushedCommit() {
 }
 
 // isPinned compares names, because a file that was superseded before the process started has no descriptor.
-func (s *Shard) isPinned(candidate *file) bool {
+func (s *Shard) isPinned(name archive.Name) bool {
 	if s.pinnedNames == nil && len(s.state.PinnedCatalogs) > 0 {
 		s.pinnedNames = map[archive.Name]bool{}
 		for index := range s.state.PinnedCatalogs {
@@ -52,7 +52,7 @@ func (s *Shard) isPinned(candidate *file) bool {
 			}
 		}
 	}
-	return s.pinnedNames[candidate.name]
+	return s.pinnedNames[name]
 }
 
 func (s *Shard) observePins(catalogs []historyfile.Catalogs) {
@@ -75,7 +75,7 @@ func (s *Shard) deleteFiles() {
 	}
 	// A recovering replica may have forgotten a later term, so its offer may be that of a deposed leader.
 	hasCurrentOffer := s.offer.sequence > 0 && !s.replica.IsRecovering()
-	isBlocked := s.node.isDeleting || s.getNow() < s.node.deleteAt
+	isBlocked := s.isDeletionBlocked()
 	s.updateFlushedCommit()
 	settledIndex := min(s.state.AppliedIndex, s.flushedCommit.index)
 	var obsolete []*file
@@ -87,10 +87,10 @@ func (s *Shard) deleteFiles() {
 		if unlisted.deletableIndex == 0 && hasCurrentOffer {
 			unlisted.deletableIndex = s.offer.index
 		}
-		isObsolete := s.isReleased || unlisted.deletableIndex != 0 && unlisted.deletableIndex <= settledIndex
+		isObsolete := s.isReleased || s.hasExpired(unlisted) || unlisted.deletableIndex != 0 && unlisted.deletableIndex <= settledIndex
 		switch {
 		case !isObsolete || isBlocked || unlisted.isBusy || len(obsolete) == maxDeletedFiles:
-		case s.isPinned(unlisted):
+		case s.isPinned(unlisted.name):
 			unlisted.isPinned = true
 			s.inventory.requeue(unlisted)
 		default:
@@ -102,6 +102,8 @@ func (s *Shard) deleteFiles() {
 		s.startDeletion(obsolete)
 	}
 }
+
+func (s *Shard) isDeletionBlocked() bool { return s.node.isDeleting || s.getNow() < s.node.deleteAt }
 
 func (s *Shard) startDeletion(obsolete []*file) {
 	s.node.isDeleting = true
@@ -132,7 +134,8 @@ func (s *Shard) startDeletion(obsolete []*file) {
 
 // requestRelease runs on a node that has files and no replica. It may have the last copies, so it keeps them, and
 // serves them, until the leader releases it. A node that the map still assigns to the shard keeps them for its return.
-// Its requests spare its substitute the old files, so it sends none unless it has the archive.
+// Its requests spare its substitute the old files, so it names no catalog unless it has the archive.
+// Below protocol version 6 it then sends no request.
 func (s *Shard) requestRelease() {
 	if s.replica.HasData() {
 		s.releaseID = 0
@@ -143,7 +146,8 @@ func (s *Shard) requestRelease() {
 	if s.isReleased || s.inventory.count(unlistedQueue) == 0 || s.getNow() < s.requestAt {
 		return
 	}
-	if s.isIntended(s.getSelf()) && !s.keepsArchive {
+	lacksArchive := s.isIntended(s.getSelf()) && !s.keepsArchive
+	if lacksArchive && !s.exchangesCatalogIDs() {
 		return
 	}
 	s.requestAt = s.getNow() + releaseInterval
@@ -155,7 +159,7 @@ func (s *Shard) requestRelease() {
 		s.releaseID = s.node.env.Rand.Uint64() | 1
 	}
 	request := replica.Message{Kind: ReleaseRequest, RPCID: s.releaseID}
-	if s.exchangesCatalogIDs() {
+	if s.exchangesCatalogIDs() && !lacksArchive {
 		request.Payload = s.completeCatalog.appendTo(nil)
 	}
 	receivers := slices.Concat(s.replica.ListIntendedMembers(), s.replica.ListMembers())

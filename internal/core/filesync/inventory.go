@@ -34,6 +34,8 @@ const (
 	unlistedQueue
 	// pinnedQueue has those of them that a backup needs. They return when the pins change.
 	pinnedQueue
+	// obsoleteQueue has those that the leader has told a former member to delete.
+	obsoleteQueue
 	queueCount
 )
 
@@ -61,6 +63,7 @@ type file struct {
 	// deletableIndex is the applied and flushed index from which the file may be deleted unless it is listed, or 0 if none is known.
 	deletableIndex uint64
 	isPinned       bool
+	isObsolete     bool
 
 	queue   queueID
 	element *list.Element
@@ -106,6 +109,7 @@ func (v *inventory) listFile(descriptor *archive.Descriptor, addedAt time.Durati
 	added.deletableIndex = 0
 	added.addedAt = addedAt
 	added.isPinned = false
+	added.isObsolete = false
 	added.resetRounds()
 	v.listedCount++
 	v.nameSum += getNamePrefix(descriptor.Name)
@@ -195,6 +199,8 @@ func (f *file) chooseQueue() queueID {
 	switch {
 	case isUnlisted && f.isPinned:
 		return pinnedQueue
+	case isUnlisted && f.isObsolete:
+		return obsoleteQueue
 	case isUnlisted:
 		return unlistedQueue
 	case !f.isListed || f.presence == intact:

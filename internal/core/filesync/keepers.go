@@ -68,7 +68,7 @@ func (s *Shard) describeOldFiles() oldFiles {
 // that lacks files which none of the remaining keepers has.
 func (c *coordinator) assignKeepers() (keepers map[quorum.NodeID]quorum.NodeID, needsOldFiles bool) {
 	s := c.shard
-	unassigned := slices.DeleteFunc(slices.Clone(c.formerMembers), func(former formerMember) bool { return !s.isIntended(former.node) })
+	unassigned := slices.DeleteFunc(slices.Clone(c.formerMembers), func(former formerMember) bool { return !c.isKeeper(former) })
 	if len(unassigned) == 0 {
 		return nil, false
 	}

@@ -106,6 +106,7 @@ func (s *Shard) assignFile(lane int, descriptor *archive.Descriptor) {
 		current.file = s.inventory.describe(descriptor)
 		current.file.taskCount++
 		current.file.deletableIndex = 0
+		current.file.isObsolete = false
 		s.inventory.requeue(current.file)
 	}
 	if previous != nil {
@@ -120,8 +121,10 @@ func (s *Shard) advanceMember() {
 		s.startBuilds()
 		s.startFetches()
 		s.startMergeChecks()
+		s.deleteObsoleteFiles()
 		s.deleteFiles()
 	}
+	s.requestExpiry()
 	s.requestRelease()
 	s.sendReport()
 	if s.hasState() && s.replica.HasData() {

@@ -20,7 +20,7 @@ const (
 	ReportMessage replica.MessageKind = 69
 	// ReleaseRequest tells the leader that the sender has files and no replica. RPCID is new for each such period.
 	// A follower that passes it on puts the sender's node ID in BootID. From protocol version 6, Payload has the
-	// catalogID of the last catalog of which the sender had every file.
+	// catalogID of the last catalog of which the sender had every file, unless the sender has lost one since.
 	ReleaseRequest replica.MessageKind = 70
 	// ReleaseReply lets the sender of the ReleaseRequest with RPCID delete its files.
 	ReleaseReply replica.MessageKind = 71
@@ -28,8 +28,21 @@ const (
 	DamageNotice replica.MessageKind = 72
 )
 
+// These kinds need protocol version 6.
+const (
+	// ExpiryRequest has the Term of a limited member that is behind its leader. ExpiryReply has Term and an expiry (Payload).
+	ExpiryRequest replica.MessageKind = 180
+	ExpiryReply   replica.MessageKind = 181
+	// FileQuery has the RPCID of the sender's ReleaseRequest, and the names of some of its files (Payload).
+	FileQuery replica.MessageKind = 182
+	// ObsoleteFiles has that RPCID and the names that the receiver may delete, or none. It asks for the next FileQuery.
+	ObsoleteFiles replica.MessageKind = 183
+)
+
 // IsMessage reports whether Shard.Receive handles kind.
-func IsMessage(kind replica.MessageKind) bool { return OfferMessage <= kind && kind <= DamageNotice }
+func IsMessage(kind replica.MessageKind) bool {
+	return OfferMessage <= kind && kind <= DamageNotice || ExpiryRequest <= kind && kind <= ObsoleteFiles
+}
 
 // A shard has at most one task in each lane, which is a stage of one kind of file. So no tail waits for a merge.
 const (

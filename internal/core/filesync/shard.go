@@ -59,6 +59,7 @@ type Shard struct {
 	pinnedNames map[archive.Name]bool
 	member
 	copier
+	expiry expiryFollower
 	// coordinator is nil unless this replica leads, and has had anything to coordinate in this term.
 	coordinator *coordinator
 
@@ -104,11 +105,13 @@ func (s *Shard) NoteStateReplaced() {
 	s.completeIndex = 0
 	s.newFilesIndex = 0
 	s.flushedCommit = flushedCommit{}
+	s.expiry = expiryFollower{}
 	s.hasInput = true
 }
 
 // Observe passes the applied state. It may be omitted while an apply job owns that.
 func (s *Shard) Observe(state State) {
+	s.omitExpiredFiles(&state)
 	s.node.tailBytes += state.sumTailBytes() - s.state.sumTailBytes()
 	s.node.frozenBytes += state.sumFrozenBytes() - s.state.sumFrozenBytes()
 	s.isStateContinuous = s.isStateContinuous && state.AppliedIndex >= s.state.AppliedIndex
@@ -185,6 +188,16 @@ func (s *Shard) Receive(from quorum.NodeID, message *replica.Message) {
 		s.routeReleaseRequest(from, message)
 	case ReleaseReply:
 		s.receiveReleaseReply(message.RPCID)
+	case FileQuery:
+		if s.engageCoordinator() {
+			s.coordinator.answerFileQuery(from, message)
+		}
+	case ObsoleteFiles:
+		s.receiveObsoleteFiles(from, message)
+	case ExpiryRequest:
+		s.answerExpiryRequest(from, message.Term)
+	case ExpiryReply:
+		s.receiveExpiry(message)
 	case DamageNotice:
 		if len(message.Payload) == len(archive.Name{}) {
 			s.NoteDamage(archive.Name(message.Payload))

@@ -92,7 +92,7 @@ type Inspection struct {
 
 // Inspect changes nothing.
 func (s *Shard) Inspect() Inspection {
-	inspection := Inspection{UnlistedCount: s.inventory.count(unlistedQueue) + s.inventory.count(pinnedQueue)}
+	inspection := Inspection{UnlistedCount: s.inventory.count(unlistedQueue) + s.inventory.count(pinnedQueue) + s.inventory.count(obsoleteQueue)}
 	inspection.HasTask = s.offer.tasks != [laneCount]task{}
 	for name, known := range s.inventory.files {
 		if known.presence == intact {

@@ -118,6 +118,20 @@ func (c *Catalog) Expire(horizon archive.Time) bool {
 	return count > 0
 }
 
+// GetFirstTail returns the oldest tail that has not expired.
+func (c *Catalog) GetFirstTail() uint64 {
+	if len(c.files) == 0 {
+		return c.lastTail + 1
+	}
+	return c.files[0].Tails.First
+}
+
+// ExpireTails removes the files that end before firstTail, which is the GetFirstTail of a later version of c.
+// It leaves the horizon, so the result serves no reader.
+func (c *Catalog) ExpireTails(firstTail uint64) {
+	c.files = c.files[sort.Search(len(c.files), func(index int) bool { return c.files[index].Tails.Last >= firstTail }):]
+}
+
 // DropFile gives up a file that has no good copy, and all older ones, because no reader may pass a gap.
 // It reports false if the catalog has no such file.
 func (c *Catalog) DropFile(name archive.Name) bool {

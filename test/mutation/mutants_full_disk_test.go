@@ -1,0 +1,22 @@
+package mutation
+
+func init() {
+	for _, added := range []mutant{
+		{
+			name: "limited_member_expires_every_file", file: "filesync/expiry.go", testName: "TestLimitedMemberKeepsTheMergedFilesOfItsCatalog",
+			original: "= s.state.Catalog.GetFirstTail()", replacement: "= s.state.Catalog.GetLastTail()",
+		},
+		{
+			name: "former_member_deletes_listed_files", file: "filesync/obsolete_files.go", testName: "TestFormerMemberDeletesOnlyObsoleteFiles",
+			original: "known != nil && known.isListed", replacement: "known != nil && false",
+		},
+		{
+			name: "unconfirmed_leader_names_obsolete_files", file: "filesync/copies.go", testName: "TestLeaderNamesNoObsoleteFileUntilAQuorumHasEchoedItsOffer",
+			original: "c.isWriteQuorum(hasEchoed)", replacement: "hasEchoed(c.findMember(s.getSelf()))",
+		},
+	} {
+		added.file = "core/" + added.file
+		added.testPackage = "core/engine"
+		mutants = append(mutants, added)
+	}
+}
