@@ -41,7 +41,7 @@ A shard's *excess* is its size beyond twice the median of the node's data shards
 The margin is an eighth of the excess on disk: a merchant stops at about 89% of a disk, and leaves the other shards 110 GB of 1 TB, or 26 days. In memory it is a half, because only a garbage collection measures the heap, after growth of a fifth or 48 MiB.
 
 On five disks of 160 MiB, a closed loop on one account stopped its shard, one of 16, and the other 15 went on. All 10,951 sampled resends got their first outcome, and a retention of 5 s then freed the disk and ended the refusal.
-**The margin was too small there:** it was 5 MiB, the log and a merge in progress took more, and all nodes were limited for 2.5 s before the shard alone was. That needs an excess below about 2 GB with the default log.
+**The margin was too small there:** it was 5 MiB, the log and a merge in progress took more, and all nodes were limited for 2.5 s before the shard alone was. That needs an excess below about 2 GB with the default log. [K348](k348-hot-shard-on-small-disks.md) corrected it.
 
 **A tail that cannot become a file** has its own bound, a 32nd of `memory-limit` and at most 32 MiB. The memory margin alone would let it grow until no builder could hold it: a build takes four times the file.
 With every save failing on nodes of 256 MiB, the hot shard stopped at 8 MiB, the others went on, and it resumed about a second after the repair.

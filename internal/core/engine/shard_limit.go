@@ -34,6 +34,8 @@ type FreeSpace struct {
 	ReserveGrowthBytes int64
 	// ListedBytes is the DiskUsage.ArchiveBytes from which the host has computed DiskBytes and ReserveGrowthBytes.
 	ListedBytes int64
+	// TransientBytes bounds the disk space that a merge, a checkpoint and the log take for a while, beyond a shard's size.
+	TransientBytes int64
 }
 
 type shardLimits struct {
@@ -74,8 +76,8 @@ func (l *shardLimits) reserveArchiveRoom(archiveBytes int64) {
 func (e *Engine) updateShardLimits() {
 	limits := &e.shardLimits
 	if limits.isMeasured {
-		byMemory := e.findOversizedShards(limits.freeSpace.MemoryBytes, memoryMarginDivisor, (*hostedShard).EstimateDataBytes)
-		byDisk := e.findOversizedShards(limits.freeSpace.DiskBytes, diskMarginDivisor, (*hostedShard).estimateDiskBytes)
+		byMemory := e.findOversizedShards(limits.freeSpace.MemoryBytes, memoryMarginDivisor, 0, (*hostedShard).EstimateDataBytes)
+		byDisk := e.findOversizedShards(limits.freeSpace.DiskBytes, diskMarginDivisor, limits.freeSpace.TransientBytes, (*hostedShard).estimateDiskBytes)
 		oversized := mergeShardLists(byMemory, byDisk)
 		limits.oversized = oversized[:min(len(oversized), maxOversizedShards)]
 	}
@@ -92,9 +94,11 @@ func (e *Engine) updateShardLimits() {
 	}
 }
 
-func (e *Engine) findOversizedShards(freeBytes, marginDivisor int64, measureBytes func(*hostedShard) int64) (oversized []quorum.ShardID) {
+// findOversizedShards adds a shard's excess to its margin, up to transientBytes. On a small disk, the next merge or
+// checkpoint of a stopped shard would otherwise take the room that was kept for the others.
+func (e *Engine) findOversizedShards(freeBytes, marginDivisor, transientBytes int64, measureBytes func(*hostedShard) int64) (oversized []quorum.ShardID) {
 	// This spares a node with room the sorting.
-	isLarge := func(hosted *hostedShard) bool { return measureBytes(hosted) > freeBytes }
+	isLarge := func(hosted *hostedShard) bool { return measureBytes(hosted) > freeBytes/2 }
 	if !slices.ContainsFunc(e.shardList, isLarge) {
 		return nil
 	}
@@ -107,7 +111,8 @@ func (e *Engine) findOversizedShards(freeBytes, marginDivisor int64, measureByte
 	}
 	slices.Sort(sizes)
 	for _, hosted := range dataShards {
-		marginBytes := (measureBytes(hosted) - oversizeFactor*sizes[(len(sizes)-1)/2]) / marginDivisor
+		excessBytes := measureBytes(hosted) - oversizeFactor*sizes[(len(sizes)-1)/2]
+		marginBytes := excessBytes/marginDivisor + min(excessBytes, transientBytes)
 		if slices.Contains(e.shardLimits.oversized, hosted.GetShard()) {
 			marginBytes += marginBytes / marginHysteresisDivisor
 		}

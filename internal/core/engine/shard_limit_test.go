@@ -62,6 +62,8 @@ func TestOversizedShardRefusesOnlyItsOwnNewData(t *testing.T) {
 	for name, space := range map[string]engine.FreeSpace{
 		"memory": {MemoryBytes: 400 << 10, DiskBytes: ampleBytes},
 		"disk":   {MemoryBytes: ampleBytes, DiskBytes: 100 << 10},
+
+		"disk without room for a checkpoint": {MemoryBytes: ampleBytes, DiskBytes: 1100 << 10, TransientBytes: 256 << 20},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startClusterWithLargeShard(t, protocol.Version5)
@@ -94,6 +96,15 @@ func TestLargeShardAcceptsDataWhileItsNodesHaveRoom(t *testing.T) {
 	c := startClusterWithLargeShard(t, protocol.Version5)
 	c.setFreeSpace(engine.FreeSpace{MemoryBytes: 600 << 10, DiskBytes: 200 << 10}, allNodes...)
 	c.ExpectStatus(c.submitPutInShard(dataShard, 0, "new"), command.StatusOK)
+}
+
+func TestMarginOfLargeShardGrowsByAtMostTheTransientSpace(t *testing.T) {
+	c := startClusterWithLargeShard(t, protocol.Version5)
+	for _, space := range []engine.FreeSpace{{DiskBytes: 200 << 10, TransientBytes: 50 << 10}, {DiskBytes: 1300 << 10, TransientBytes: 256 << 20}} {
+		space.MemoryBytes = ampleBytes
+		c.setFreeSpace(space, allNodes...)
+		c.ExpectStatus(c.submitPutInShard(dataShard, 0, "new"), command.StatusOK)
+	}
 }
 
 func TestFramesBeforeVersion5HaveNoSecondFlags(t *testing.T) {

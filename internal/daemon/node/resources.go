@@ -32,6 +32,8 @@ const (
 	// The merge of one shard needs up to oneShardMergeBytes, and those of many shards a part of their size.
 	oneShardMergeBytes  = 256 << 20
 	mergeReserveDivisor = 64
+	// transientLogFactor times the engine's MinLogBytes is how far the log can grow before checkpoints shorten it.
+	transientLogFactor = 2
 	// minFreeInodes leaves a limited node the files for its log segments and checkpoints, so that deletes continue.
 	minFreeInodes   = 64
 	inodeHysteresis = 16
@@ -117,6 +119,7 @@ func (n *Node) measureFreeSpace(liveBytes int64, wasLimited bool) (space engine.
 	space = engine.FreeSpace{MemoryBytes: max(maxLiveBytes-liveBytes, 0), DiskBytes: math.MaxInt64}
 	space.ListedBytes = listedBytes
 	space.ReserveGrowthBytes = max(oneShardMergeBytes-listedBytes, 0)
+	space.TransientBytes = oneShardMergeBytes + n.reserve.largestShardBytes.Load() + transientLogFactor*n.config.Engine.MinLogBytes
 	freeDiskBytes, diskErr := n.store.FreeBytes()
 	if diskErr == nil {
 		space.DiskBytes = max(freeDiskBytes-minFreeBytes, 0)
