@@ -14,6 +14,10 @@ func init() {
 			name: "unconfirmed_leader_names_obsolete_files", file: "filesync/copies.go", testName: "TestLeaderNamesNoObsoleteFileUntilAQuorumHasEchoedItsOffer",
 			original: "c.isWriteQuorum(hasEchoed)", replacement: "hasEchoed(c.findMember(s.getSelf()))",
 		},
+		{
+			name: "successor_counts_as_an_earlier_member", file: "filesync/copies.go", testName: "TestFormerMemberWaitsOnlyForItsSuccessor",
+			original: " && c.shard.placement.IsCoMember(former, member.node)",
+		},
 	} {
 		added.file = "core/" + added.file
 		added.testPackage = "core/engine"

@@ -1209,8 +1209,12 @@ type ShardStatus struct {
 	IncompleteMembers []*IncompleteMember `protobuf:"bytes,31,rep,name=incomplete_members,json=incompleteMembers,proto3" json:"incomplete_members,omitempty"`
 	// The node has yet to find its archive files, so archive may count too many as missing.
 	ListingArchive bool `protobuf:"varint,32,opt,name=listing_archive,json=listingArchive,proto3" json:"listing_archive,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With lacks_archive_copies: a write quorum has every file, and only members that are down or limited lack any.
+	HasWorkingArchiveCopies bool `protobuf:"varint,42,opt,name=has_working_archive_copies,json=hasWorkingArchiveCopies,proto3" json:"has_working_archive_copies,omitempty"`
+	// With lacks_archive_copies: the former members whose successors may lack files.
+	NeededFormerMembers []string `protobuf:"bytes,43,rep,name=needed_former_members,json=neededFormerMembers,proto3" json:"needed_former_members,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -1479,6 +1483,20 @@ func (x *ShardStatus) GetListingArchive() bool {
 		return x.ListingArchive
 	}
 	return false
+}
+
+func (x *ShardStatus) GetHasWorkingArchiveCopies() bool {
+	if x != nil {
+		return x.HasWorkingArchiveCopies
+	}
+	return false
+}
+
+func (x *ShardStatus) GetNeededFormerMembers() []string {
+	if x != nil {
+		return x.NeededFormerMembers
+	}
+	return nil
 }
 
 type PeerHealth struct {
@@ -4600,7 +4618,8 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"2\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05votes\x18\x02 \x01(\rR\x05votes\"\xe6\t\n" +
+	"\x05votes\x18\x02 \x01(\rR\x05votes\"\xd7\n" +
+	"\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -4641,7 +4660,9 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x10settings_pending\x18( \x01(\bR\x0fsettingsPending\x120\n" +
 	"\x14archive_task_failing\x18) \x01(\bR\x12archiveTaskFailing\x12H\n" +
 	"\x12incomplete_members\x18\x1f \x03(\v2\x19.wqkv.v1.IncompleteMemberR\x11incompleteMembers\x12'\n" +
-	"\x0flisting_archive\x18  \x01(\bR\x0elistingArchive\"\xff\x01\n" +
+	"\x0flisting_archive\x18  \x01(\bR\x0elistingArchive\x12;\n" +
+	"\x1ahas_working_archive_copies\x18* \x01(\bR\x17hasWorkingArchiveCopies\x122\n" +
+	"\x15needed_former_members\x18+ \x03(\tR\x13neededFormerMembers\"\xff\x01\n" +
 	"\n" +
 	"PeerHealth\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +

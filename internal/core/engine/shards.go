@@ -93,6 +93,7 @@ func (e *Engine) addShard(added *shard.Shard) *hostedShard {
 func (e *Engine) setIntendedMembers(target *hostedShard) {
 	if id := int(target.GetShard()); e.clusterMap != nil && id < len(e.clusterMap.Shards) {
 		target.SetIntendedMembers(e.clusterMap.Shards[id].Members)
+		target.GetFiles().SetPlacement(e.clusterMap.Shards[id])
 	}
 }
 

@@ -71,7 +71,7 @@ func (c *coordinator) advanceReleases() {
 		hasAllFiles := func(member *memberState) bool {
 			return member.report.offerSequence >= former.sequence && member.report.completeIndex >= former.index
 		}
-		isReleased := !s.isIntended(former.node) && !s.replica.IsChanging() && c.areCopiesRestored(hasAllFiles)
+		isReleased := !s.isIntended(former.node) && !s.replica.IsChanging() && c.canDoWithout(former.node, hasAllFiles)
 		if isReleased {
 			s.send(former.node, replica.Message{Kind: ReleaseReply, RPCID: former.releaseID})
 		}
@@ -80,23 +80,46 @@ func (c *coordinator) advanceReleases() {
 }
 
 // areCopiesRestored reports that a write quorum has all files, and so has each other member that needs them and is not exempt.
-func (c *coordinator) areCopiesRestored(hasAllFiles func(*memberState) bool) bool {
+func (c *coordinator) areCopiesRestored(hasAllFiles, isExempt func(*memberState) bool) bool {
 	for index := range c.members {
 		member := &c.members[index]
 		needsAllFiles := c.needsAllFiles(member.node)
-		if needsAllFiles && !hasAllFiles(member) && !c.isExempt(member) {
+		if needsAllFiles && !hasAllFiles(member) && !isExempt(member) {
 			return false
 		}
 	}
 	return c.isWriteQuorum(hasAllFiles)
 }
 
+// canDoWithout reports that the shard needs no copy on the node former. A member that was intended beside that node is
+// not its successor, so the files have as many copies as before the move even if that member lacks them.
+func (c *coordinator) canDoWithout(former quorum.NodeID, hasAllFiles func(*memberState) bool) bool {
+	return c.areCopiesRestored(hasAllFiles, func(member *memberState) bool {
+		return c.isExempt(member) || c.isDownOrLimited(member) && c.shard.placement.IsCoMember(former, member.node)
+	})
+}
+
+// listNeededNodes returns the former members, silent ones included, of which canDoWithout is false.
+func (c *coordinator) listNeededNodes() []quorum.NodeID {
+	nodes := slices.Clone(c.shard.placement.Previous)
+	for _, former := range c.formerMembers {
+		if !slices.Contains(nodes, former.node) {
+			nodes = append(nodes, former.node)
+		}
+	}
+	return slices.DeleteFunc(nodes, func(node quorum.NodeID) bool { return c.canDoWithout(node, c.hasAllFiles) })
+}
+
+func (c *coordinator) isDownOrLimited(member *memberState) bool {
+	health := c.shard.getHealth(member.node)
+	return health.Down || health.Limited
+}
+
 // isExempt reports that member is down or limited, and so cannot show its files, but has had the archive.
 // One that has not may be the successor of a node that is about to delete its copies.
 func (c *coordinator) isExempt(member *memberState) bool {
 	s := c.shard
-	health := s.getHealth(member.node)
-	if !health.Down && !health.Limited {
+	if !c.isDownOrLimited(member) {
 		return false
 	}
 	if member.report.offerSequence == 0 {

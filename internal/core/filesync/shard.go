@@ -8,6 +8,7 @@ import (
 	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/historyfile"
 	"bunting.example/wqkv/internal/core/outcome"
+	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
 	"bunting.example/wqkv/internal/core/shardpolicy"
@@ -47,6 +48,8 @@ type Shard struct {
 	replica *replica.Replica
 	store   Store
 	state   State
+	// placement is the shard's entry in the cluster map.
+	placement placement.Shard
 	// isStateContinuous means that the next State results from applying entries to state.
 	isStateContinuous bool
 
@@ -78,6 +81,9 @@ func (s *Shard) Attach(node *Node, consensus *replica.Replica, store Store) {
 	s.store = store
 	node.shards = append(node.shards, s)
 }
+
+// SetPlacement follows each change of the cluster map.
+func (s *Shard) SetPlacement(intended placement.Shard) { s.placement = intended }
 
 // Tick makes Advance due, after the entries that this iteration applies. Without work, it does so once in pollInterval.
 func (s *Shard) Tick() {

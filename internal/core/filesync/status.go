@@ -25,6 +25,10 @@ type Status struct {
 	UnavailableFiles []*archive.Descriptor
 	// LacksCopies is true on a leader unless a write quorum has all files, and so has each working member that should.
 	LacksCopies bool
+	// HasWorkingCopies is true with LacksCopies if only members that are down or limited lack files, and a write quorum has them.
+	// The shard then needs no node outside its table but NeededNodes.
+	HasWorkingCopies bool
+	NeededNodes      []quorum.NodeID
 	// HasFailingTask is true on a leader while a tail or a merge repeatedly fails to become a file.
 	HasFailingTask bool
 	// IncompleteMembers are, on a leader, the members that are not known to have the archive.
@@ -67,7 +71,11 @@ func (s *Shard) GetStatus() Status {
 		status.UnavailableFiles = append(status.UnavailableFiles, unavailable.descriptor)
 	}
 	if s.replica.IsLeader() && status.FileCount > 0 {
-		status.LacksCopies = s.coordinator == nil || !s.coordinator.areCopiesRestored(s.coordinator.hasAllFiles)
+		status.LacksCopies = s.coordinator == nil || !s.coordinator.areCopiesRestored(s.coordinator.hasAllFiles, s.coordinator.isExempt)
+		if status.LacksCopies && s.coordinator != nil {
+			status.HasWorkingCopies = s.coordinator.areCopiesRestored(s.coordinator.hasAllFiles, s.coordinator.isDownOrLimited)
+			status.NeededNodes = s.coordinator.listNeededNodes()
+		}
 		// A leader without a coordinator has heard from no member.
 		status.IncompleteMembers = cmp.Or(s.coordinator, &coordinator{shard: s}).listIncompleteMembers()
 	}

@@ -16,6 +16,9 @@ import (
 // ErrNewerFormat reports a map encoded by a newer release.
 var ErrNewerFormat = errors.New("cluster map has a newer format")
 
+// coMembersMarker announces, from protocol version 6, that the map ends with the CoMembers of its shards.
+const coMembersMarker = 180
+
 // Encode returns the binary form of the map. Shards refer to nodes by index, in one or two bytes each.
 func (m *Map) Encode() []byte { return m.EncodeFor(protocol.Latest) }
 
@@ -49,9 +52,14 @@ func (m *Map) EncodeFor(readerVersion protocol.Version) []byte {
 			}
 		}
 	}
+	hasCoMembers := version >= protocol.Version6 && slices.ContainsFunc(m.Shards, func(shard Shard) bool { return len(shard.CoMembers) > 0 })
 	if version >= protocol.Version2 {
-		// Only nodes of version 2 use the first byte, to refuse clients of version 1.
-		dst = binary.AppendVarint(append(dst, byte(protocol.Version2)), int64(m.IdempotencyRetention))
+		// Nodes of version 2 use the first byte to refuse clients of version 1.
+		marker := byte(protocol.Version2)
+		if hasCoMembers {
+			marker = coMembersMarker
+		}
+		dst = binary.AppendVarint(append(dst, marker), int64(m.IdempotencyRetention))
 	}
 	if version >= protocol.Version3 {
 		dst = codec.AppendBool(dst, m.IsForRestore)
@@ -72,7 +80,30 @@ func (m *Map) EncodeFor(readerVersion protocol.Version) []byte {
 		dst = binary.AppendUvarint(dst, m.FiniteRevision)
 		dst = m.EndedHistoryRetention.AppendTo(dst)
 	}
+	if hasCoMembers {
+		dst = m.appendCoMembers(dst)
+	}
 	return dst
+}
+
+// appendCoMembers appends a count and that many sets for each shard.
+func (m *Map) appendCoMembers(dst []byte) []byte {
+	for _, shard := range m.Shards {
+		dst = appendCounts(dst, len(shard.CoMembers))
+		for _, coMembers := range shard.CoMembers {
+			dst = appendCounts(dst, int(coMembers))
+		}
+	}
+	return dst
+}
+
+func (m *Map) readCoMembers(reader *codec.Reader) {
+	for index := range m.Shards {
+		shard := &m.Shards[index]
+		for range reader.Count(len(shard.Previous)) {
+			shard.CoMembers = append(shard.CoMembers, quorum.Set(reader.Count(1<<len(shard.Members)-1)))
+		}
+	}
 }
 
 func appendCounts(dst []byte, counts ...int) []byte {
@@ -120,8 +151,9 @@ func Decode(data []byte) (*Map, error) {
 			reader.Fail()
 		}
 	}
+	hasCoMembers := false
 	if version >= protocol.Version2 {
-		reader.Byte()
+		hasCoMembers = reader.Byte() == coMembersMarker && version >= protocol.Version6
 		m.IdempotencyRetention = time.Duration(reader.Varint())
 	}
 	if version >= protocol.Version3 {
@@ -142,6 +174,9 @@ func Decode(data []byte) (*Map, error) {
 		m.HistoryOffRevision = reader.Uvarint()
 		m.FiniteRevision = reader.Uvarint()
 		m.EndedHistoryRetention = command.ReadEndedRetention(&reader)
+	}
+	if hasCoMembers {
+		m.readCoMembers(&reader)
 	}
 	if m.Version == 0 || m.CountDataShards() < 1 || len(m.nodeIndex) != len(m.Nodes) || m.FindNode(0) != nil {
 		reader.Fail()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"reflect"
+	"slices"
 	"testing"
 
 	"bunting.example/wqkv/internal/base/protocol"
@@ -36,13 +37,17 @@ func TestCodecRoundTripAndTruncation(t *testing.T) {
 
 func TestOlderEncodingsRoundTrip(t *testing.T) {
 	m := buildSampleMap(t)
+	expectedShards := slices.Clone(m.Shards)
+	for index := range expectedShards {
+		expectedShards[index].CoMembers = nil // version 6 added them
+	}
 	for version := protocol.Version1; version < protocol.Latest; version++ {
 		encoded := m.EncodeFor(version)
 		decoded := requireMap(t)(Decode(encoded))
 		if encoded[0] != byte(version) || decoded.ProtocolVersion != version || decoded.Supports(protocol.Latest) {
 			t.Errorf("format byte is %d and protocol version %d, expected %d", encoded[0], decoded.ProtocolVersion, version)
 		}
-		if !reflect.DeepEqual(decoded.Encode(), encoded) || !reflect.DeepEqual(decoded.Shards, m.Shards) {
+		if !reflect.DeepEqual(decoded.Encode(), encoded) || !reflect.DeepEqual(decoded.Shards, expectedShards) {
 			t.Errorf("a map at protocol version %d changed in a round trip", version)
 		}
 	}

@@ -46,6 +46,16 @@ type Shard struct {
 	Members []quorum.NodeID
 	// Previous contains earlier intended members, newest first, to find a shard that has not moved yet.
 	Previous []quorum.NodeID
+	// CoMembers has, for each of Previous, the indexes of the Members that have been intended since before it left.
+	// The others may be its successors. It is nil if none is known, as below protocol version 6.
+	CoMembers []quorum.Set
+}
+
+// IsCoMember reports that member was intended together with previous, and has been since. So it is no successor of previous.
+func (s *Shard) IsCoMember(previous, member quorum.NodeID) bool {
+	previousIndex := slices.Index(s.Previous, previous)
+	memberIndex := slices.Index(s.Members, member)
+	return previousIndex >= 0 && previousIndex < len(s.CoMembers) && memberIndex >= 0 && s.CoMembers[previousIndex].Has(memberIndex)
 }
 
 // Map is one version of the cluster map.

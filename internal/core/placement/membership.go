@@ -283,5 +283,21 @@ func (m *Map) recordPreviousMembers(previous *Map) {
 				shard.Previous = append(shard.Previous, id)
 			}
 		}
+		shard.CoMembers = nil
+		if m.ProtocolVersion >= protocol.Version6 {
+			shard.recordCoMembers(&old)
+		}
+	}
+}
+
+func (s *Shard) recordCoMembers(old *Shard) {
+	for _, previous := range s.Previous {
+		var coMembers quorum.Set
+		for index, member := range s.Members {
+			if slices.Contains(old.Members, previous) && slices.Contains(old.Members, member) || old.IsCoMember(previous, member) {
+				coMembers = coMembers.With(index)
+			}
+		}
+		s.CoMembers = append(s.CoMembers, coMembers)
 	}
 }

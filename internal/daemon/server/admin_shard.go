@@ -70,6 +70,10 @@ func (s *server) convertShardStatus(status engine.ShardStatus) *wqkvv1.ShardStat
 		Archive: convertArchiveStatus(&status.Archive), LacksArchiveCopies: status.Archive.LacksCopies, ResourceLimit: status.ResourceLimit,
 		SettingsPending: status.HasPendingSettings, ArchiveTaskFailing: status.Archive.HasFailingTask,
 		IncompleteMembers: s.convertIncompleteMembers(status.Archive.IncompleteMembers), ListingArchive: status.Archive.IsListing,
+		HasWorkingArchiveCopies: status.Archive.HasWorkingCopies,
+	}
+	for _, id := range status.Archive.NeededNodes {
+		converted.NeededFormerMembers = append(converted.NeededFormerMembers, s.getNodeName(id))
 	}
 	if stats := status.Store.Payments; stats != (kv.PaymentStats{}) {
 		converted.Payments = &wqkvv1.PaymentStatus{

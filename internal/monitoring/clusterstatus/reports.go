@@ -85,16 +85,21 @@ func (v *View) FindCellsNotServing() map[int]bool {
 
 // CountDependentShards counts the shards that may still need the named node. A shard is
 // known not to only if a leader with a quorum and the current map has committed a table without it,
-// and the remaining members have its archive files.
+// and its successors have its archive files.
 func (v *View) CountDependentShards(name string) int {
 	count := 0
 	for _, shard := range v.shards {
 		if !LeadsQuorum(shard.status) || shard.status.Changing || shard.reporter.MapVersion < v.clusterMap.Version || HasMember(shard.status, name) ||
-			shard.status.LacksArchiveCopies {
+			NeedsArchiveOf(shard.status, name) {
 			count++
 		}
 	}
 	return count
+}
+
+// NeedsArchiveOf reports that the shard's files could have fewer copies than before if the named node, which is no member, were gone.
+func NeedsArchiveOf(status *wqkvv1.ShardStatus, name string) bool {
+	return status.LacksArchiveCopies && (!status.HasWorkingArchiveCopies || slices.Contains(status.NeededFormerMembers, name))
 }
 
 // LeadsQuorum reports whether status is from a leader that reaches a write quorum, whether or not it admits clients.

@@ -149,6 +149,12 @@ func TestSubstituteForAnUnhealthyNodeIsNoMove(t *testing.T) {
 	}
 }
 
+func addFaultyMemberWithoutFiles(shard *wqkvv1.ShardStatus, predecessor string) {
+	shard.LacksArchiveCopies = true
+	shard.HasWorkingArchiveCopies = true
+	shard.NeededFormerMembers = []string{predecessor}
+}
+
 func TestRemovalWaitsForEveryUncertainShard(t *testing.T) {
 	for name, test := range map[string]struct {
 		modify        func(leader *wqkvv1.NodeStatus)
@@ -160,6 +166,9 @@ func TestRemovalWaitsForEveryUncertainShard(t *testing.T) {
 		"leader without quorum":  {func(leader *wqkvv1.NodeStatus) { leader.Shards[0].Serving = false }, 1},
 		"no leader":              {func(leader *wqkvv1.NodeStatus) { leader.Shards = nil }, 2},
 		"leader with an old map": {func(leader *wqkvv1.NodeStatus) { leader.Info.MapVersion = 0 }, 2},
+		"member that fetches":    {func(leader *wqkvv1.NodeStatus) { leader.Shards[0].LacksArchiveCopies = true }, 1},
+		"faulty successor":       {func(leader *wqkvv1.NodeStatus) { addFaultyMemberWithoutFiles(leader.Shards[0], "old") }, 1},
+		"other faulty member":    {func(leader *wqkvv1.NodeStatus) { addFaultyMemberWithoutFiles(leader.Shards[0], "other") }, 0},
 	} {
 		clusterMap, reports := buildReports(t)
 		test.modify(reports[0])

@@ -99,7 +99,7 @@ func describeBlockers(status *wqkvv1.ClusterStatus, leavingName string) string {
 	if count := countStoppedShards(status); count > 0 {
 		clauses += fmt.Sprintf("; %d shards are not serving and cannot move%s", count, describeOutage(status))
 	}
-	clauses += describeAwaitedFiles(status)
+	clauses += describeAwaitedFiles(status, leavingName)
 	if count := len(status.GetUnavailableFiles()); count > 0 {
 		clauses += fmt.Sprintf("; %d archive files have no good copy within reach: start the nodes that are down, or see 'wqkv recover drop-file --help'", count)
 	}
@@ -108,13 +108,13 @@ func describeBlockers(status *wqkvv1.ClusterStatus, leavingName string) string {
 
 // describeAwaitedFiles returns a clause for the node that lacks the most archive files in the shards with too few copies,
 // or else for an incomplete member that is down, or "".
-func describeAwaitedFiles(status *wqkvv1.ClusterStatus) string {
+func describeAwaitedFiles(status *wqkvv1.ClusterStatus, leavingName string) string {
 	isFetching := map[string]bool{}
 	for _, shard := range status.GetShards() {
 		for _, member := range shard.GetIncompleteMembers() {
 			// A limited member does not count as fetching, and is awaited too.
 			isAwaited := member.Fetching || slices.Contains(shard.IntendedMembers, member.Node)
-			isFetching[member.Node] = isFetching[member.Node] || shard.LacksArchiveCopies && isAwaited
+			isFetching[member.Node] = isFetching[member.Node] || clusterstatus.NeedsArchiveOf(shard, leavingName) && isAwaited
 		}
 	}
 	var last *wqkvv1.NodeSummary
