@@ -50,7 +50,7 @@ func init() {
 		},
 		{
 			name: "pinned_file_is_deleted", file: "filesync/deletion.go", testName: "TestBackupPinsSupersededFilesUntilItsLeaseEnds",
-			original: "case s.isPinned(unlisted):", replacement: "case false:",
+			original: "case s.isPinned(unlisted.name):", replacement: "case false:",
 		},
 		{
 			name: "merge_skips_an_unreadable_input", file: "filesync/build.go", testName: "TestMergeNeverOmitsAnUnreadableInput",

@@ -55,7 +55,7 @@ func init() {
 		// A savepoint and its pinned files have every outcome.
 		{
 			name: "pinned_file_is_deleted", file: "core/filesync/deletion.go", testName: resends,
-			original: "case s.isPinned(unlisted):", replacement: "case false:",
+			original: "case s.isPinned(unlisted.name):", replacement: "case false:",
 		},
 		{
 			name: "view_omits_frozen_records", file: "core/outcome/archive_view.go", testName: resends,
