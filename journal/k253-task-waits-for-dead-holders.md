@@ -8,6 +8,8 @@
 
 **Fix.** Only a holder that is not down keeps the task of a failed builder. A holder that is down still counts toward the write quorum of copies, since it has flushed the file.
 
+A builder that loses its power also leaves each fetch from it open for 10 s. The file was busy meanwhile, so no member could save its own build. A member now cancels the fetch of a task's file from a source that is down.
+
 **Cost.** If the holders return at once, the file is built twice.
 
-**Test.** `TestAnotherMemberBuildsOnceAllHoldersAreDown`, with a mutant in `mutants_tasks_test.go`.
+**Tests.** `TestAnotherMemberBuildsOnceAllHoldersAreDown` and `TestFetchesFromADeadBuilderDelayNoFile`, with mutants in `mutants_tasks_test.go`.

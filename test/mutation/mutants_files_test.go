@@ -26,7 +26,7 @@ func init() {
 		},
 		{
 			name: "stalled_builder_is_never_replaced", file: "filesync/tasks.go", testName: "TestAnotherMemberBuildsAfterATimeout",
-			original: "s.getNow()-current.startedAt > ", replacement: "0 > ",
+			original: "s.getNow()-current.progressedAt > ", replacement: "0 > ",
 		},
 		{
 			name: "unlisted_file_deleted_at_start", file: "filesync/deletion.go", testName: "TestRestartKeepsAFileWhoseEntryIsNotApplied",

@@ -22,6 +22,31 @@ func init() {
 			name: "dead_holder_keeps_its_task", file: "core/filesync/tasks.go", testName: "TestAnotherMemberBuildsOnceAllHoldersAreDown",
 			original: " && !s.getHealth(holder.node).Down",
 		},
+		{
+			name: "task_times_out_despite_progress", file: "core/filesync/slow_fetch.go", testName: "TestTaskLastsWhileItsFetchesProgress",
+			original: "current.progressedAt = c.shard.getNow()",
+		},
+		{
+			name: "stopped_fetch_counts_as_progress", file: "core/filesync/slow_fetch.go", testName: "TestTaskEndsAfterItsFetchesStop",
+			original: "if fetchedBytes > current.fetchedBytes {", replacement: "if fetchedBytes > 0 {",
+		},
+		{
+			name: "slow_fetch_starts_no_build", file: "core/filesync/slow_fetch.go", testName: "TestMembersOnSlowLinksBuildTheFilesThemselves",
+			original: "s.startLocalBuild(lane, fetch)",
+		},
+		{
+			name: "fetch_from_dead_source_continues", file: "core/filesync/slow_fetch.go", testName: "TestFetchesFromADeadBuilderDelayNoFile",
+			original: "if s.getHealth(fetch.From).Down {", replacement: "if false {",
+		},
+		{
+			name: "build_fails_beside_its_fetch", file: "core/filesync/build.go", testName: "TestBuilderReplacesItsFetchForAnEarlierTask",
+			original: "s.findReplaceableFetch(result)", replacement: "(*Fetch)(nil)",
+		},
+		{
+			name: "simulated_slow_fetch_starts_no_build", file: "core/filesync/slow_fetch.go",
+			testPackage: "testsupport/sim", testName: "TestTailsBecomeFilesOnSlowLinks",
+			original: "s.startLocalBuild(lane, fetch)",
+		},
 	} {
 		added.testPackage = cmp.Or(added.testPackage, "core/engine")
 		mutants = append(mutants, added)

@@ -92,6 +92,9 @@ func (n *node) runFetch(fetch *filesync.Fetch) error {
 	if fetch.From > nodeCount || c.nodes[fetch.From].crashed || c.IsCut[n.id][fetch.From] || c.IsCut[fetch.From][n.id] {
 		return errors.New("the source is unreachable")
 	}
+	if fetch.IsCanceled() {
+		return errors.New("the fetch is canceled")
+	}
 	offset, sizeBytes := fetch.GetRange()
 	data := c.nodes[fetch.From].getArchive().GetData(fetch.GetKey())
 	return fetch.Receive(n.getArchiveDisk(), io.NewSectionReader(data, offset, sizeBytes))

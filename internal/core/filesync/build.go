@@ -156,16 +156,34 @@ func (s *Shard) startBuild(lane int, plan buildPlan) {
 	term := s.term
 	taskID := s.offer.tasks[lane].id
 	isCurrent := func() bool { return s.term == term && s.offer.tasks[lane].id == taskID }
-	var result build
-	finish := func(hasFailed bool) {
-		s.node.building[lane]--
-		result.release()
-		if isCurrent() {
-			s.assignments[lane].hasBuildFailed = hasFailed
+	s.runBuild(plan, s.offer.tasks[lane].extent, func(result *build) {
+		finish := func(hasFailed bool) {
+			s.node.building[lane]--
+			result.release()
+			if isCurrent() {
+				s.assignments[lane].hasBuildFailed = hasFailed
+			}
 		}
-	}
+		// The fetch for an earlier task with the same file may still be in flight.
+		replaced := s.findReplaceableFetch(result)
+		existing := s.inventory.files[result.descriptor.Name]
+		if result.err != nil || !isCurrent() || existing != nil && existing.isBusy && replaced == nil {
+			finish(true)
+			return
+		}
+		s.assignFile(lane, new(result.descriptor))
+		if replaced != nil {
+			replaced.replace(result.content, finish)
+			return
+		}
+		s.saveFile(s.assignments[lane].file, result.content, finish)
+	})
+}
+
+// runBuild runs plan in a job. finish must call the result's release.
+func (s *Shard) runBuild(plan buildPlan, extent archive.Extent, finish func(*build)) {
 	shard := s.replica.GetShard()
-	extent := s.offer.tasks[lane].extent
+	var result build
 	var job *Job
 	run := func(disk archive.Disk) {
 		result = plan.run(func(name archive.Name) io.ReaderAt { return disk.GetData(archive.Key{Shard: shard, Name: name}) })
@@ -177,13 +195,7 @@ func (s *Shard) startBuild(lane int, plan buildPlan) {
 		if damage, ok := errors.AsType[*archive.DamageError](result.err); ok {
 			s.NoteDamage(damage.Name)
 		}
-		existing := s.inventory.files[result.descriptor.Name]
-		if result.err != nil || !isCurrent() || existing != nil && existing.isBusy {
-			finish(true)
-			return
-		}
-		s.assignFile(lane, new(result.descriptor))
-		s.saveFile(s.assignments[lane].file, result.content, finish)
+		finish(&result)
 	})
 	s.node.host.StartArchiveJob(job)
 }

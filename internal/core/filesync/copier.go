@@ -90,6 +90,9 @@ func (s *Shard) startFetches() {
 		if isOffered && current.file.presence != intact && !current.file.isListed {
 			s.hasWork = true
 			s.fetchFile(current.file, s.offer.tasks[lane].builder)
+			if current.file.fetch != nil {
+				s.watchFetch(lane)
+			}
 		}
 	}
 	// Without an offer the catalog may be from long ago, and list files that every node has deleted.
@@ -221,7 +224,11 @@ func (s *Shard) startFetch(missing *file, source quorum.NodeID, isOld bool) {
 	}
 	fetch := s.prepareCopy(missing)
 	fetch.From = source
+	fetch.startedAt = s.getNow()
+	fetch.Cancellation = make(chan struct{})
+	missing.fetch = fetch
 	fetch.Finish = func(err error) {
+		missing.fetch = nil
 		s.offerFilter(fetch)
 		index := slices.Index(limiter.sources, source)
 		limiter.sources = slices.Delete(limiter.sources, index, index+1)
@@ -234,8 +241,15 @@ func (s *Shard) startFetch(missing *file, source quorum.NodeID, isOld bool) {
 			limiter.oldRate.refundFetch(missing.descriptor, s.node.options.CopyBytesPerSecond)
 		}
 		s.hasInput = true
+		if err != nil && fetch.localContent != nil {
+			s.saveFile(missing, fetch.localContent, fetch.finishSave)
+			return
+		}
 		s.noteFetchResult(missing, source, err)
 		s.finishCopy(missing, err)
+		if fetch.localContent != nil {
+			fetch.finishSave(false)
+		}
 	}
 	s.node.host.FetchArchiveFile(fetch)
 }

@@ -52,6 +52,8 @@ type file struct {
 	taskCount int
 	// isBusy is true during a fetch, save, verification or deletion. Those of one file never overlap.
 	isBusy bool
+	// fetch is the one in flight, or nil.
+	fetch *Fetch
 
 	// addedAt is when this replica applied the file's AddFile, or 0 if the file arrived with a whole state.
 	addedAt       time.Duration

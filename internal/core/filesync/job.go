@@ -2,6 +2,8 @@ package filesync
 
 import (
 	"io"
+	"sync/atomic"
+	"time"
 
 	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/quorum"
@@ -48,6 +50,15 @@ type Fetch struct {
 	Filter archive.Filter
 	// Finish is called by the engine with the fetch's error. The engine then flushes Shard.
 	Finish func(err error)
+	// Cancellation is closed once the driver should end the fetch with an error. It is nil with IsFilterOnly.
+	Cancellation chan struct{}
+
+	startedAt time.Duration
+	// receivedBytes is the sum of the calls of NoteReceivedBytes.
+	receivedBytes atomic.Int64
+	// localContent and finishSave are nil unless the node has built the whole file during the fetch.
+	localContent []byte
+	finishSave   func(hasFailed bool)
 }
 
 // GetKey returns the file that the peer must read.

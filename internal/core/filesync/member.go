@@ -50,6 +50,9 @@ type assignment struct {
 	// offerIndex is that of the first offer that named file. The builder had applied no later entry.
 	offerIndex uint64
 	check      mergeCheck
+	// fetchedBytes is that of taskProgress. It is sampled again at sampleAt.
+	fetchedBytes uint64
+	sampleAt     time.Duration
 }
 
 func (s *Shard) receiveOffer(from quorum.NodeID, message *replica.Message) {
@@ -182,6 +185,7 @@ func (s *Shard) buildReport() (built report) {
 	for lane, current := range s.assignments {
 		progress := &built.progress[lane]
 		progress.hasBuildFailed = current.hasBuildFailed
+		progress.fetchedBytes = current.fetchedBytes
 		switch {
 		case current.file == nil || current.file.presence != intact:
 		case isKnown(&s.offer.tasks[lane].file):

@@ -5,6 +5,7 @@ package filesync
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/archive"
@@ -100,7 +101,7 @@ type report struct {
 	completeIndex uint64
 	// freezeTails ask, by kind, to freeze the tail with that number, because the member's node is over its budget.
 	freezeTails [archive.KindCount]uint64
-	// oldFiles is zero below protocol version 6, and is encoded only if it is not zero.
+	// oldFiles is zero below protocol version 6, and is encoded only if it, or some fetchedBytes, is not zero.
 	oldFiles oldFiles
 }
 
@@ -118,6 +119,8 @@ type taskProgress struct {
 	hasBuildFailed bool
 	// hasFile means that the file that the offer names is flushed.
 	hasFile bool
+	// fetchedBytes is the most that one slow fetch of that file has received. It is 0 below protocol version 6.
+	fetchedBytes uint64
 }
 
 func appendDescriptor(dst []byte, file *archive.Descriptor) []byte {
@@ -197,8 +200,14 @@ func (r *report) appendTo(dst []byte) []byte {
 		dst = appendDescriptor(dst, &progress.built)
 		dst = codec.AppendBool(codec.AppendBool(dst, progress.hasBuildFailed), progress.hasFile)
 	}
-	if r.oldFiles != (oldFiles{}) {
+	hasSlowFetch := slices.ContainsFunc(r.progress[:], func(progress taskProgress) bool { return progress.fetchedBytes > 0 })
+	if r.oldFiles != (oldFiles{}) || hasSlowFetch {
 		dst = appendUvarints(r.oldFiles.catalog.appendTo(dst), r.oldFiles.otherFilesIndex)
+	}
+	if hasSlowFetch {
+		for lane := range r.progress {
+			dst = appendUvarints(dst, r.progress[lane].fetchedBytes)
+		}
 	}
 	return dst
 }
@@ -222,6 +231,11 @@ func decodeReport(encoded []byte) (report, error) {
 	}
 	if reader.Len() > 0 {
 		decoded.oldFiles = oldFiles{catalog: readCatalogID(&reader), otherFilesIndex: reader.Uvarint()}
+	}
+	if reader.Len() > 0 {
+		for lane := range decoded.progress {
+			decoded.progress[lane].fetchedBytes = reader.Uvarint()
+		}
 	}
 	return decoded, reader.Finish()
 }

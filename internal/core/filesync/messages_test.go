@@ -57,3 +57,12 @@ func TestReportWithOldFilesRoundTrips(t *testing.T) {
 		t.Errorf("got the report %+v and the error %v, expected %+v", decoded, err, expected)
 	}
 }
+
+func TestReportOfASlowFetchRoundTrips(t *testing.T) {
+	_, expected := buildSamples(t)
+	expected.progress[laneCount-1].fetchedBytes = 1 << 20
+	decoded, err := decodeReport(expected.appendTo(nil))
+	if err != nil || decoded != expected {
+		t.Errorf("got the report %+v and the error %v, expected %+v", decoded, err, expected)
+	}
+}

@@ -13,7 +13,7 @@ import (
 
 // stageLimits are the constants of the lanes of a stage.
 var stageLimits = [stageCount]struct {
-	// timeout ends a task, and doubles with each failure in a row.
+	// timeout ends a task that makes no progress, and doubles with each failure in a row.
 	timeout time.Duration
 	// A node leads at most maxTasks tasks that are younger than pacedAge.
 	// Older ones are stuck, and must not stop the other shards.
@@ -38,6 +38,9 @@ const (
 type lane struct {
 	task      task
 	startedAt time.Duration
+	// progressedAt starts the timeout. It is startedAt, or when fetchedBytes, the highest sum of the members' reports, last rose.
+	progressedAt time.Duration
+	fetchedBytes uint64
 	// builderBootID is that of the builder's process when the task started.
 	builderBootID uint64
 	// inputCount is the result of countMergeInputs when the task started.
@@ -88,6 +91,7 @@ func (s *Shard) isTailFull(kind archive.Kind) bool {
 
 func (c *coordinator) advanceTasks() {
 	for laneIndex := range c.lanes {
+		c.noteFetchProgress(laneIndex)
 		c.advanceTask(laneIndex)
 	}
 	c.updateUnavailableFiles()
@@ -177,6 +181,7 @@ func (c *coordinator) startTask(laneIndex int) {
 	current.task = task{id: c.lastTaskID, builder: c.chooseBuilder(laneIndex), extent: extent}
 	current.builderBootID = s.node.host.GetBootID(current.task.builder)
 	current.startedAt = s.getNow()
+	current.progressedAt = s.getNow()
 	current.inputCount = c.countMergeInputs(laneIndex)
 	current.sequence = c.offer.sequence + 1
 	if extent.Kind == archive.OutcomeKind && getStage(laneIndex) == tailStage && current.failureCount == 0 {
@@ -287,7 +292,7 @@ func (c *coordinator) isTaskLost(laneIndex int) bool {
 	s := c.shard
 	current := &c.lanes[laneIndex]
 	timeout := max(stageLimits[getStage(laneIndex)].timeout, 2*current.lastDuration)
-	if s.getNow()-current.startedAt > timeout<<min(current.failureCount, maxDoublings) {
+	if s.getNow()-current.progressedAt > timeout<<min(current.failureCount, maxDoublings) {
 		return true
 	}
 	node := current.task.builder

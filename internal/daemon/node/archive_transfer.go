@@ -32,7 +32,8 @@ const (
 )
 
 var (
-	errArchiveFetchStalled = errors.New("the peer has stopped sending the archive file")
+	errArchiveFetchStalled  = errors.New("the peer has stopped sending the archive file")
+	errArchiveFetchCanceled = errors.New("the peer is down, or this node has built the archive file itself")
 
 	archiveChunks = sync.Pool{New: func() any { return new([archiveChunkBytes]byte) }}
 )
@@ -57,6 +58,13 @@ func (n *Node) fetchArchiveFile(fetch *filesync.Fetch) error {
 	}
 	ctx, cancel := context.WithCancelCause(n.ctx)
 	defer cancel(nil)
+	go func() {
+		select {
+		case <-fetch.Cancellation:
+			cancel(errArchiveFetchCanceled)
+		case <-ctx.Done():
+		}
+	}()
 	watchdog := time.AfterFunc(n.archive.progressTimeout, func() { cancel(errArchiveFetchStalled) })
 	defer watchdog.Stop()
 	offset, sizeBytes := fetch.GetRange()
@@ -71,6 +79,7 @@ func (n *Node) fetchArchiveFile(fetch *filesync.Fetch) error {
 			watchdog.Reset(n.archive.progressTimeout)
 			defer watchdog.Stop()
 			count, err := body.Read(dst)
+			fetch.NoteReceivedBytes(count)
 			if errors.Is(err, io.ErrUnexpectedEOF) {
 				// Receive would take that error for a short file.
 				err = fmt.Errorf("node %s has aborted its response", peer.Name)

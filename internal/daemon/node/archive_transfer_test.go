@@ -127,6 +127,20 @@ func TestFileThatItsSourceDeletesDuringTheFetchIsNoWarning(t *testing.T) {
 	}
 }
 
+func TestCancellationEndsFetchFromStalledPeer(t *testing.T) {
+	cancellation := make(chan struct{})
+	pair := startArchivePair(t, func() error {
+		close(cancellation)
+		<-t.Context().Done()
+		return t.Context().Err()
+	})
+	pair.receiver.archive.progressTimeout = time.Hour
+	pair.fetch.Cancellation = cancellation
+	if err := pair.receiver.fetchArchiveFile(pair.fetch); !errors.Is(err, errArchiveFetchCanceled) {
+		t.Errorf("the fetch returned %v, expected errArchiveFetchCanceled", err)
+	}
+}
+
 func TestFetchFromStalledPeerTimesOut(t *testing.T) {
 	pair := startArchivePair(t, func() error {
 		<-t.Context().Done()

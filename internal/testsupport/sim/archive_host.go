@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"testing/iotest"
 	"time"
 
@@ -18,6 +19,9 @@ import (
 
 // fetchTimeout is shorter than that of package node, so that fetches time out within a run.
 const fetchTimeout = 400 * millisecond
+
+// slowByteInterval makes the smallest file take longer than the highest timeout of a tail.
+const slowByteInterval = 5 * millisecond
 
 var errFetchFailed = errors.New("the fetch timed out or its stream was cut")
 
@@ -120,8 +124,38 @@ func (p *process) FetchArchiveFile(fetch *filesync.Fetch) {
 			failAfter(c.drawFrameDelay(source), err)
 			return
 		}
-		p.runArchiveStep(c.drawFrameDelay(source)+p.drawArchiveLatency(), func() { err = fetch.Receive(p.archive, stream) }, func() { complete(err) })
+		p.awaitTransfer(fetch, func() {
+			if fetch.IsCanceled() {
+				failAfter(0, errFetchFailed)
+				return
+			}
+			p.runArchiveStep(c.drawFrameDelay(source)+p.drawArchiveLatency(), func() { err = fetch.Receive(p.archive, stream) }, func() { complete(err) })
+		})
 	})
+}
+
+// awaitTransfer calls finish at once, unless the scenario has slow fetches and a task waits for the file.
+// Such a fetch receives one byte in each slowByteInterval.
+func (p *process) awaitTransfer(fetch *filesync.Fetch, finish func()) {
+	c := p.cluster
+	remainingBytes := fetch.File.GetFileBytes()
+	isListed := func(listed *archiveFile) bool { return listed.descriptor.Name == fetch.File.Name }
+	var step func()
+	step = func() {
+		switch {
+		case !p.isAlive():
+		case !c.hasSlowFetches || fetch.IsFilterOnly || remainingBytes == 0 || slices.ContainsFunc(c.shards[fetch.Shard].listed, isListed):
+			finish()
+		case fetch.IsCanceled():
+			c.count("archive: slow fetch canceled")
+			finish()
+		default:
+			fetch.NoteReceivedBytes(1)
+			remainingBytes--
+			c.schedule(slowByteInterval, step)
+		}
+	}
+	step()
 }
 
 // serveFetch returns the bytes that fetch asks for, as they are on the disk. The stream may break.

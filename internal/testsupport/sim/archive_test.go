@@ -72,6 +72,15 @@ func TestFilesSurviveCrashesBetweenSteps(t *testing.T) {
 		"archive: crash after a step", "archive: save refused by a full disk", "archive: fetch failed")
 }
 
+// K351: the links never heal, and the tails must drain all the same.
+func TestTailsBecomeFilesOnSlowLinks(t *testing.T) {
+	runDirectedSeeds(t, 8, buildArchiveRun([]string{"crash of one node", "crashes after archive steps"}, func(s *scenario) {
+		s.hasSlowFetches = true
+		s.faultDuration = 4 * time.Second
+		s.faultInterval = time.Second
+	}), "archive: slow fetch canceled")
+}
+
 // With a file for each write, a member that restarts or changes its term nearly always has one that it has yet to list.
 func TestFilesSurviveRestartsBeforeTheirAddFileIsApplied(t *testing.T) {
 	runArchiveSeeds(t, []string{"crash of one node", "graceful restart", "handover to a lagging member", "crashes after archive steps"}, func(s *scenario) {

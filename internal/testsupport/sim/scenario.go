@@ -73,6 +73,8 @@ type scenario struct {
 	raisesVersion bool
 	// hasTinyArchive means that files arise often. With variesArchiveOptions, each process draws its own limits.
 	hasTinyArchive, variesArchiveOptions bool
+	// hasSlowFetches slows the fetch of each file that is not listed, for the whole run.
+	hasSlowFetches bool
 	// historyRetention is the one that the operator wants, or zero. An upgraded cluster gets it after the raise.
 	historyRetention time.Duration
 	// reweightInterval is zero if no tables are forced.
