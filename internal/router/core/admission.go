@@ -170,29 +170,56 @@ func (p *partition) refuseQueuedOperation(op *operation, now time.Duration) {
 	p.fail(op, command.StatusExhausted, command.RefusalQueueFull, message)
 }
 
-// admit reserves weight for a new operation on shardRoute, or returns the cause of its refusal.
-func (r *Core) admit(shardRoute *route, id laneID, flow admission.FlowID, mayOverfillQueue, isNewWork bool, weight int, timeout, now time.Duration) command.Refusal {
+// queueLimitID names a limit on the operations that wait for a permit.
+type queueLimitID uint8
+
+const (
+	limitNone queueLimitID = iota
+	limitLane
+	limitNode
+	// limitLanesOfNode is the one that the lanes of a congested node's shards share.
+	limitLanesOfNode
+)
+
+// findReachedLimit returns the limit that a new operation of flow in the lane id would exceed.
+func (r *route) findReachedLimit(id laneID, flow admission.FlowID, mayOverfillQueue, isNewWork bool, timeout, now time.Duration) queueLimitID {
+	l := &r.lanes[id]
+	switch {
+	case isNewWork && !r.leader.hasQueueShare(flow, timeout, now):
+		return limitNode
+	case !r.mustQueue(id, now):
+	case !mayOverfillQueue && !l.queue.HasShare(flow, l.getQueueLimit(timeout, now)):
+		return limitLane
+	case isNewWork && !r.leader.hasLaneQueueShare(l.queue.GetFlowWeight(flow), timeout, now):
+		return limitLanesOfNode
+	}
+	return limitNone
+}
+
+// noteQueueRefusal marks the queue whose limit has refused an operation as overloaded.
+func (r *route) noteQueueRefusal(limit queueLimitID, id laneID, now time.Duration) {
+	if limit == limitLane {
+		r.lanes[id].refusedAt = now
+	} else {
+		r.leader.admission.refusedAt.Store(now)
+	}
+}
+
+// admit reserves weight for a new operation on shardRoute, or returns false if MaxInFlight leaves it no share.
+func (r *Core) admit(shardRoute *route, id laneID, flow admission.FlowID, weight int, now time.Duration) bool {
 	ownWeight := shardRoute.weight
 	if shardRoute.mustQueue(id, now) {
-		l := &shardRoute.lanes[id]
-		if !mayOverfillQueue && !l.queue.HasShare(flow, l.getQueueLimit(timeout, now)) {
-			l.refusedAt = now
-			return command.RefusalQueueFull
-		}
-		ownWeight = l.queue.GetFlowWeight(flow)
-		if isNewWork && !shardRoute.leader.hasLaneQueueShare(ownWeight, timeout, now) {
-			return command.RefusalQueueFull
-		}
+		ownWeight = shardRoute.lanes[id].queue.GetFlowWeight(flow)
 	}
 	if totalWeight := int(r.inFlight.Add(int64(weight))) - weight; !admission.HasShare(ownWeight, totalWeight, r.config.MaxInFlight) {
 		r.inFlight.Add(int64(-weight))
-		return command.RefusalClientLimit
+		return false
 	}
 	shardRoute.weight += weight
 	if r.areTicksSuspended.Load() && r.areTicksSuspended.CompareAndSwap(true, false) {
 		r.host.ResumeTicks()
 	}
-	return command.RefusalNone
+	return true
 }
 
 // acquirePermit reports whether op may proceed, and otherwise has queued it.

@@ -70,6 +70,7 @@ type Core struct {
 	areMostNodesSilent      atomic.Bool
 	starvation              starvationMeter
 	surge                   surgeMeter
+	burst                   burstDetector
 	baseline                atomicDuration // read latency of the faster nodes
 	writeMargin, pingMargin silenceMargin
 	nodeReadRate            atomic.Int64 // reads per second and connection

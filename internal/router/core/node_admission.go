@@ -24,7 +24,7 @@ const (
 )
 
 // nodeAdmission is the admission state of the shards that one node leads. Its mutex is taken after a partition's, and is the last.
-// Each entry of its queue is an operation under MaxInFlight, or one that has ended within maxNodeQueueDelay.
+// Each entry of its queue is an operation under MaxInFlight, or one that has ended and awaits its turn.
 type nodeAdmission struct {
 	mutex  sync.Mutex
 	window admission.NodeWindow
@@ -125,11 +125,7 @@ func (s *Session) hasQueueShare(flow admission.FlowID, timeout, now time.Duratio
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if s.hasPermit(now) && a.window.IsOpen() || a.queue.HasShare(flow, a.getQueueLimit(timeout, now)) {
-		return true
-	}
-	a.refusedAt.Store(now)
-	return false
+	return s.hasPermit(now) && a.window.IsOpen() || a.queue.HasShare(flow, a.getQueueLimit(timeout, now))
 }
 
 // hasLaneQueueShare reports whether new work may wait in the queue of a lane, where its flow has flowWeight already.
@@ -141,11 +137,7 @@ func (s *Session) hasLaneQueueShare(flowWeight int, timeout, now time.Duration) 
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if admission.HasShare(flowWeight, int(a.laneQueuedCount.Load()), a.getQueueLimit(timeout, now)) {
-		return true
-	}
-	a.refusedAt.Store(now)
-	return false
+	return admission.HasShare(flowWeight, int(a.laneQueuedCount.Load()), a.getQueueLimit(timeout, now))
 }
 
 // enterLaneQueue counts op, which has started to wait for the permit of its lane.
@@ -211,6 +203,9 @@ func (op *operation) hasWaitedTooLong(now time.Duration) bool {
 
 // getQueueCheckTime returns when to call hasWaitedTooLong again.
 func (op *operation) getQueueCheckTime(now time.Duration) time.Duration {
+	if op.isExcess {
+		return min(op.queuedUntil, now+excessCheckInterval)
+	}
 	return min(op.queuedUntil, now+(op.deadline-op.startedAt)/burstQueueDivisor)
 }
 

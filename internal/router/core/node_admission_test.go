@@ -353,7 +353,7 @@ func TestShardQueuesOfACongestedNodeShareOneLimit(t *testing.T) {
 	a := &f.leader.conn.session.admission
 	a.window.Open()
 	for range 1000 {
-		f.submitToNextShard(buildAdd(), Options{Timeout: 10 * time.Second}, totals)
+		f.submitToNextShard(buildAdd(), Options{Timeout: minBurstTimeout}, totals)
 	}
 	if count := f.core.CountInFlight(); count > 200 {
 		t.Errorf("%d operations wait for a node that serves 100 per second, expected at most 200", count)

@@ -62,6 +62,8 @@ type operationState struct {
 	// dequeuedAt is the end of the latest such wait, which says nothing about the shard.
 	dequeuedAt time.Duration
 	isNewWork  bool
+	// isExcess means that a queue has taken the operation beyond its limit, as part of a burst.
+	isExcess bool
 	nodePermit
 	// laneQueueNode has counted the operation in its laneQueuedCount, or is nil.
 	laneQueueNode *Session
@@ -208,7 +210,7 @@ func (p *partition) advance(op *operation, now time.Duration) {
 		p.setWakeTime(op, op.deadline)
 		return
 	case op.hasFinalStatus: // an attempt in flight may still succeed
-	case op.hasWaitedTooLong(now):
+	case p.core.mustRefuseQueued(op, now):
 		p.refuseQueuedOperation(op, now)
 		return
 	case !p.acquirePermit(op, now) || !p.acquireNodePermit(op, now):

@@ -70,6 +70,17 @@ const (
 	burstMeasurementDelay = 200 * time.Millisecond
 	// maxNodeQueueDelay ends the burst that a queue took at the onset of an overload.
 	maxNodeQueueDelay = time.Second
+	// A burst may grow for 1/burstGrowthDivisor of the part of its timeout above minBurstTimeout, up to maxBurstGrowth.
+	// That is about 300 ms for a timeout of 10 s. With the default one, an overload is refused from its start.
+	minBurstTimeout    = 5 * time.Second
+	burstGrowthDivisor = 16
+	maxBurstGrowth     = 2 * time.Second
+	// A longer interval between two peaks of a backlog counts as maxBurstGrowthStep, so that separate batches are no overload.
+	maxBurstGrowthStep = admission.Interval
+	// burstSeparation exceeds the time for which a refusal marks a queue as overloaded.
+	burstSeparation = time.Second
+	// excessCheckInterval bounds the delay with which the excess of a burst is refused once it has become an overload.
+	excessCheckInterval = 250 * time.Millisecond
 	// While a queue refuses, an operation waits there for at most 1/overloadedQueueDivisor of its timeout.
 	overloadedQueueDivisor = 8
 	// One that it had taken before may wait for 1/burstQueueDivisor, or while it has maxOverloadedLatency left.
