@@ -36,3 +36,9 @@ Small members got as many as large ones once a write was 300 ms old. **The refus
 **Rejected:** keeping reads from weak members too. The strong followers then saturated, and 27 operations failed in place of 1.
 
 `fan_in_test.go` has the tests. The first second still has a write p99 of 0.8 to 3 s. **On machines the onset still fails,** so K437 stays open: [the second run](overload-on-300-machines.md#the-onset-under-transfers-is-not-fixed-k437) has the figures and the leads.
+
+## Question for 105 machines
+
+Which messages saturate the one-core machines of every cell in the onset: pings, dials, search probes, detours or copies? Does the onset pass without the largest?
+One machine has no cost per packet like that of the small machines. A temporary build counts each router's messages by kind and by the capacity of their target, and has a switch for each suspect.
+105 storage machines and 35 generators of six clients keep the load per node and the 200 clients of the large runs, for a third of the cost.
