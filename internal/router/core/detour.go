@@ -37,8 +37,14 @@ func (r *route) isCutOff(now time.Duration) bool {
 
 func (op *operation) needsDetour(now time.Duration) bool {
 	r := op.route
-	return op.canRelay && op.creditSource != 0 && !op.isDelayedByOverload(now) &&
-		(now-max(op.getProgress().waitingSince, r.detour.reachedAt) > relayDelay || now-r.detour.answeredAt < relayDelay || r.leader.unreachableSince.Load() != 0 && r.isCutOff(now))
+	if !op.canRelay || op.creditSource == 0 || op.isDelayedByOverload(now) {
+		return false
+	}
+	waited := now - max(op.getProgress().waitingSince, r.detour.reachedAt)
+	if now-r.detour.answeredAt > detourLifetime && op.mayAwaitQuorum(waited, now) {
+		return false
+	}
+	return waited > relayDelay || now-r.detour.answeredAt < relayDelay || r.leader.unreachableSince.Load() != 0 && r.isCutOff(now)
 }
 
 // addDetour starts a detour if one is due, and returns the next wake time, given that of the direct attempts.

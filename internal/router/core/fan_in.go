@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/placement"
 )
 
 const (
@@ -26,10 +27,34 @@ const (
 	// A transfer whose destination does not answer is retried after up to destinationRetryDelay, until it is maxDestinationWait old.
 	destinationRetryDelay = 600 * time.Millisecond
 	maxDestinationWait    = 2 * time.Second
+	// A shard with live members gets no search or detour until it has given no answer for maxQuorumWait, which exceeds an election on a slow quorum.
+	maxQuorumWait = 3 * time.Second
+	// detourLifetime is the time for which an answer through a relay lifts that limit, since a partial partition may last.
+	detourLifetime = 30 * time.Second
+	// A degraded node that has had no operation since its latest ping gets one per fanIn-1 times unusedPingInterval at most.
+	unusedPingInterval = 50 * time.Millisecond
 )
 
 // getFanIn estimates the routers that use the shard, as a multiple of those of a small cluster.
-func (r *route) getFanIn() int { return min(max(len(r.clusterMap.Nodes)/nodesPerFanIn, 1), maxFanIn) }
+func (r *route) getFanIn() int { return computeFanIn(r.clusterMap) }
+
+func computeFanIn(clusterMap *placement.Map) int {
+	return min(max(len(clusterMap.Nodes)/nodesPerFanIn, 1), maxFanIn)
+}
+
+// mayAwaitQuorum reports that the shard of op, which has given no answer for waited, is probably electing a leader among members that this router reaches.
+func (op *operation) mayAwaitQuorum(waited, now time.Duration) bool {
+	return op.route.getFanIn() > 1 && waited < maxQuorumWait && !op.mayHaveStaleRoute && op.route.hasLiveMembers(now)
+}
+
+// getMinPingInterval takes a degraded connection. A leader is used, so its recovery is still noticed at once.
+func (c *Connection) getMinPingInterval() time.Duration {
+	clusterMap := c.session.core.host.GetMap()
+	if clusterMap == nil || c.lastUsedAt > c.pingAnsweredAt.Load() {
+		return minPingInterval
+	}
+	return max(time.Duration(computeFanIn(clusterMap)-1)*unusedPingInterval, minPingInterval)
+}
 
 func (r *route) getNeedlessCopyInterval() time.Duration {
 	return time.Duration(r.getFanIn()-1) * needlessCopyInterval

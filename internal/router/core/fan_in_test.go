@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -153,5 +154,84 @@ func TestTransferOfLargeClusterOutlastsAShortStallOfItsDestination(t *testing.T)
 		if status != expected || leader.requestCount > 6 || s.copyCount > 0 {
 			t.Errorf("a stall of %v gave %s after %d attempts and %d copies; expected %s, at most 6, and 0", stallDuration, status, leader.requestCount, s.copyCount, expected)
 		}
+	}
+}
+
+// countNonMemberRequests counts the requests that reach nodes other than the shard's members. They get no answer.
+func (s *stalledShard) countNonMemberRequests() *int {
+	requestCount := 0
+	for _, link := range s.links {
+		if !slices.Contains(s.members, link.conn.session.id) {
+			link.answer = func(*command.SessionRequest) *command.Result {
+				requestCount++
+				return nil
+			}
+		}
+	}
+	return &requestCount
+}
+
+func TestElectingShardOfLargeClusterCausesNoSearchOrDetour(t *testing.T) {
+	for _, kind := range []command.Kind{command.Add, command.Credit} {
+		s := newStalledShard(t, true)
+		for _, id := range s.members[1:] {
+			s.core.GetSession(id).conn.Load().link.(*fakeLink).answer = answerWith(buildNoQuorumResult(s.members))
+		}
+		requestCount := s.countNonMemberRequests()
+		request := buildRequest(kind)
+		request.Credit.Delivery.Peer = quorum.ShardID(len(s.clusterMap.Shards) - 1)
+		s.core.Submit(testShard, request, Options{Timeout: time.Minute, CanRelay: true}, s.now, func(*command.Result) {})
+		s.runFor(2900 * time.Millisecond)
+		if *requestCount != 0 {
+			t.Errorf("%v: other nodes got %d requests in 2.9 s; expected 0", kind, *requestCount)
+		}
+		s.runFor(time.Second)
+		if *requestCount == 0 {
+			t.Errorf("%v: other nodes got no request in 3.9 s; expected a search or a detour", kind)
+		}
+	}
+}
+
+func TestCreditOfLargeClusterKeepsItsDetourInPartialPartition(t *testing.T) {
+	s := newStalledShard(t, true)
+	s.areCopiesUnanswered = true
+	for _, link := range s.links {
+		if !slices.Contains(s.members, link.conn.session.id) {
+			link.answer = func(request *command.SessionRequest) *command.Result {
+				if request.Flags&command.SessionRelay == 0 {
+					return nil
+				}
+				return &command.Result{}
+			}
+		}
+	}
+	credit := buildRequest(command.Credit)
+	credit.Credit.Delivery.Peer = quorum.ShardID(len(s.clusterMap.Shards) - 1)
+	for _, duration := range []time.Duration{4 * time.Second, 900 * time.Millisecond} {
+		status := command.StatusUnknown
+		s.core.Submit(testShard, credit, Options{Timeout: time.Minute, CanRelay: true}, s.now, func(result *command.Result) { status = result.Status })
+		s.runFor(duration)
+		if status != command.StatusOK {
+			t.Fatalf("the credit has status %v after %v; expected ok", status, duration)
+		}
+		s.runFor(10 * time.Second)
+	}
+}
+
+func TestUnusedDegradedNodeOfLargeClusterIsPingedRarely(t *testing.T) {
+	s := newStalledShard(t, false)
+	conn := s.core.GetSession(s.members[len(s.members)-1]).conn.Load()
+	conn.slowUntil = s.now + time.Minute
+	conn.lastUsedAt = s.now
+	s.submitWrite() // it keeps the ticks frequent
+	pingCount := 0
+	for answeredAt, end := conn.pingAnsweredAt.Load(), s.now+900*time.Millisecond; s.now < end; s.runFor(TickInterval) {
+		if conn.pingAnsweredAt.Load() != answeredAt {
+			answeredAt = conn.pingAnsweredAt.Load()
+			pingCount++
+		}
+	}
+	if pingCount != 1 {
+		t.Errorf("the node got %d pings in 900 ms; expected 1", pingCount)
 	}
 }

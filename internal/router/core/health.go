@@ -196,7 +196,7 @@ func (c *Connection) updateHealth(now, silence, baseline time.Duration) {
 		pingInterval = min(now-c.lastUsedAt, maxUnusedPingInterval)
 	}
 	sincePing := now - c.pingAnsweredAt.Load()
-	isDue := isOverdue || next != healthy && sincePing > pingInterval
+	isDue := isOverdue || next != healthy && sincePing > max(pingInterval, c.getMinPingInterval())
 	if !isDue || c.pingSentAt.Load() != 0 {
 		return
 	}

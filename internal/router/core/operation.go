@@ -85,6 +85,7 @@ type operationState struct {
 	isCostly             bool           // a read that may pass over a file, of which only its replica keeps the rest
 	startsWithRelay      bool           // attempts[0] is a relay that replaces the attempt on the leader
 	hasSpeculativeCopy   bool           // the write was copied while its leader was not silent
+	mayHaveStaleRoute    bool           // the first choice of op has answered like a node without a replica
 	attemptMask          uint8
 	sendCount            int
 

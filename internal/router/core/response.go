@@ -157,6 +157,9 @@ func (p *partition) recordFailure(op *operation, answered *attempt, result *comm
 	switch status {
 	case command.StatusRedirect:
 		base, limit = minRedirectBackoff, maxRedirectBackoff
+		if answered.role == rolePrimary && result.Leader == 0 {
+			op.mayHaveStaleRoute = true
+		}
 		if op.isRead && result.Leader != 0 {
 			op.redirectTarget = p.core.GetSession(result.Leader)
 			op.route.noteReadRedirect(source, now)

@@ -49,6 +49,9 @@ func (op *operation) needsSearch(now time.Duration) bool {
 		search.unansweredSince, search.nextPassAt = max(startedAt, search.answeredAt+1), 0
 	}
 	waited := now - search.unansweredSince
+	if op.mayAwaitQuorum(waited, now) {
+		return false
+	}
 	if op.mayHaveReachedReplica() {
 		return waited >= refusedSearchDelay
 	}
@@ -64,7 +67,7 @@ func (r *route) hasLiveMembers(now time.Duration) bool {
 	liveCount := 0
 	for _, member := range r.candidates[:r.memberCount] {
 		conn := member.conn.Load()
-		isReachable := conn != nil && conn.getHealth() != unresponsive || conn == nil && member.isDialingSince(now-maxDialBackoff)
+		isReachable := conn != nil && conn.getHealth() != unresponsive || conn == nil && member.mayAcceptDial(now)
 		if isReachable && r.skippedUntil[member] <= r.search.unansweredSince {
 			liveCount++
 		}

@@ -107,6 +107,11 @@ func (s *Session) isDialingSince(since time.Duration) bool {
 	return s.dialStartedAt.Load() >= since && s.dialError.Load() == nil
 }
 
+// mayAcceptDial takes a disconnected session. It is true for a node that this router has had no reason to dial.
+func (s *Session) mayAcceptDial(now time.Duration) bool {
+	return s.isDialingSince(now-maxDialBackoff) || !s.isActive.Load() && s.dialError.Load() == nil
+}
+
 func (s *Session) isHealthy() bool {
 	conn := s.conn.Load()
 	return conn != nil && conn.getHealth() == healthy
