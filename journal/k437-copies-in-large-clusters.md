@@ -42,3 +42,8 @@ Small members got as many as large ones once a write was 300 ms old. **The refus
 Which messages saturate the one-core machines of every cell in the onset: pings, dials, search probes, detours or copies? Does the onset pass without the largest?
 One machine has no cost per packet like that of the small machines. A temporary build counts each router's messages by kind and by the capacity of their target, and has a switch for each suspect.
 105 storage machines and 35 generators of six clients keep the load per node and the 200 clients of the large runs, for a third of the cost.
+
+## Question for 300 machines
+
+On 105 machines the onset passes at the peak, fails at 1.76 times that, and passes there without searches, detours and frequent pings. Do the limits on those three end the failures on 300, and if not, which messages and refusals remain?
+105 machines cannot say, since each small machine there hears from a third as many nodes' routers.
