@@ -35,15 +35,50 @@ Small members got as many as large ones once a write was 300 ms old. **The refus
 **Cost.** A write whose first copy came before the takeover finds the new leader later. When a seventh of 300 modelled leaders fall silent, write p99 is 66 to 72 ms. A transfer to a shard that is down fails after 2 s, not 0.2 s.
 **Rejected:** keeping reads from weak members too. The strong followers then saturated, and 27 operations failed in place of 1.
 
-`fan_in_test.go` has the tests. The first second still has a write p99 of 0.8 to 3 s. **On machines the onset still fails,** so K437 stays open: [the second run](overload-on-300-machines.md#the-onset-under-transfers-is-not-fixed-k437) has the figures and the leads.
+`fan_in_test.go` has the tests. The first second still has a write p99 of 0.8 to 3 s. On machines [the onset still failed](overload-on-300-machines.md#the-onset-under-transfers-is-not-fixed-k437), which led to the runs below.
 
-## Question for 105 machines
+## Searches, detours and pings
 
-Which messages saturate the one-core machines of every cell in the onset: pings, dials, search probes, detours or copies? Does the onset pass without the largest?
-One machine has no cost per packet like that of the small machines. A temporary build counts each router's messages by kind and by the capacity of their target, and has a switch for each suspect.
-105 storage machines and 35 generators of six clients keep the load per node and the 200 clients of the large runs, for a third of the cost.
+**The question** was which messages saturate the one-core machines of every cell, and whether the onset passes without them. One machine has no cost per packet like that of small machines.
+A temporary build counted each router's messages by kind and by the capacity of their target, and had a switch for each suspect. Every run below is a single one, on a random layout, with 20,000 keys per machine and a delay of 10 s. Every balance was verified, except in the run of the old rules on 300 machines, whose results were only half fetched.
 
-## Question for 300 machines
+**105 machines** with 210 clients, and the limits of 300 nodes, passed at the peak's load per node. So the guess that a third of the size would show it was wrong. At 1.76 times that load 19,949 operations failed, and none did with searches and detours off and pings a second apart.
 
-On 105 machines the onset passes at the peak, fails at 1.76 times that, and passes there without searches, detours and frequent pings. Do the limits on those three end the failures on 300, and if not, which messages and refusals remain?
-105 machines cannot say, since each small machine there hears from a third as many nodes' routers.
+**300 machines** were therefore needed. Messages per second from the nodes' own routers, in the seconds 4 and 5 of the delay:
+
+| | Before | After |
+|---|---|---|
+| Search probes | 59,500 | 800 |
+| Detours of credits | 40,200 | Under 1,200 |
+| Dials | 7,300 | 350 |
+| Frames to one-core machines (1,500 and 600 while healthy) | 31,800 | 3,900 |
+
+Both follow from an answer that is 300 or 400 ms late, which is normal for an election on a slow quorum. Detours go through the *source's* members, which is how the load reached cells without a slow node. A detour that won then sent every credit of that shard twice.
+
+**Fix** (`fan_in.go`, from 30 nodes on).
+
+- While two members of a shard respond, or have not been dialed, it gets no search or detour until it has given no answer for 3 s. A leaderless redirect of an operation's first choice lifts that, since a node without a replica answers so.
+- An answer through a relay lifts the limit on detours for 30 s, so that only the first credit in a partial partition waits.
+- A degraded node that has had no operation since its last ping is pinged at most every 950 ms at 300 nodes. Those pings were a sixth of the clients' frames to one-core machines.
+
+| 300 machines, 750,000 operations/s | Failed from the onset to 4 s after its end | Write p50 in its seconds 3 to 10, ms | Healthy one-core machines, busy |
+|---|---|---|---|
+| Before | 176,651 at half of the generators, so about 353,000 | 142 | 85% |
+| **The fix** | **43,723** | 72 | 67% |
+| And no hedge of a read to a weak member | 95,895 | 75 | 71% |
+| And no search at all for 5 s | 67,226 | 68 | 68% |
+
+Neither further change gained, so both were dropped. The three parts of the fix were not separated.
+
+**Cost.** In a large cluster, the first credit that only a detour can deliver waits 3 s in place of 0.4, and its link refuses transfers for two of them. A shard whose removed replicas still answer is found after 3 s in place of 1.5.
+A router notices the recovery of a node that it does not use up to a second later. The runs took 293 core-hours.
+
+**Tests.** `TestElectingShardOfLargeClusterCausesNoSearchOrDetour`, `TestCreditOfLargeClusterKeepsItsDetourInPartialPartition` and `TestUnusedDegradedNodeOfLargeClusterIsPingedRarely`.
+
+### What remains
+
+**K437 stays open:** 0.4 to 0.9% of the operations still fail. The load is now local. The busiest two-core machines had 1,000 to 4,900 writes/s, against a healthy mean of 160, and most refusals and marks came from such leaders.
+The probable cause is a cell with two or three of its three four-core nodes slow, which about three of 33 cells should have. Its other machines, 60% busy before, cannot take over. The runs did not record each node's cell, so that is an inference.
+No limit on messages can help there. Leaders would have to stay on a slow node that has spare CPU time, or shards move between cells within seconds.
+
+Searches also still leave their cell in the first second, 170,000 probes in all, where fewer than two members seem to respond. The last row of the table shows that they no longer decide the result.
