@@ -37,6 +37,8 @@ Equal votes at 6 replicas would not help: two dead and two old disks have W. A s
 
 ## A shutdown record, modeled and dropped
 
+It was [built later](k16-planned-reboot.md), with a rule that refuses step 2 below.
+
 The proof above needs the rebooted member to keep running after its image was taken, which a clean shutdown excludes. So a node could flush a last record that names f *witnesses* per shard.
 Its next process would count as verified only in quorums that include them all, under a new lineage. The node and its witnesses are a majority, so one of them has a current disk and knows of any earlier successor.
 

@@ -1,10 +1,13 @@
 package test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -70,6 +73,43 @@ func TestTrustOfStalledVoterAdmitsNoOldDisks(t *testing.T) {
 	_ = c.requireReadsRefused(latest.getKey(0), 5*time.Second, stalled)
 	requireNoError(t, c.RestartNodes(ctx, c.Nodes[0], c.Nodes[3]))
 	c.verifyData(latest)
+}
+
+// The witnesses of n3's shutdown record are n1 and n2.
+func TestPlannedRebootBesideDeadVoters(t *testing.T) {
+	c := startCluster(t, 5, 5, "--recovery-timeout", "1s", "--reweighting", "off")
+	ctx := t.Context()
+	witnesses, rebooted, dead := c.Nodes[:2], c.Nodes[2], c.Nodes[3:]
+	markerPaths := c.listMarkerPaths()
+	requireNoError(t, c.KillNodes(dead...))
+	shutDown := func(data dataSet) {
+		c.writeData(data)
+		c.waitForMetric(rebooted, "wqkv_replicas_recovering 0")
+		for _, node := range dead {
+			c.waitForMetric(rebooted, fmt.Sprintf("wqkv_peer_health{peer=%q} 2", node.ID))
+		}
+		time.Sleep(time.Second) // after the recovery timeout, the dead nodes differ from a witness that is merely late
+		requireNoError(t, c.SignalNodes(syscall.SIGTERM, rebooted))
+		c.waitUntil(func(context.Context) error {
+			if err := c.SignalNodes(0, rebooted); err == nil {
+				return fmt.Errorf("node %s still runs", rebooted.ID)
+			}
+			return nil
+		})
+		requireNoError(t, os.Remove(markerPaths[rebooted.ID]))
+	}
+	first := dataSet{"key", 20, 10}
+	shutDown(first)
+	requireNoError(t, c.RestartNodes(ctx, rebooted))
+	c.verifyData(first)
+
+	second := dataSet{"key", 20, 20}
+	shutDown(second)
+	requireNoError(t, errors.Join(c.KillNodes(witnesses...), c.RestartNodes(ctx, c.Nodes[2:]...)))
+	requireNoError(t, c.runCommand("recover", "trust-disks", "--fenced", rebooted.ID))
+	_ = c.requireReadsRefused(second.getKey(0), 3*time.Second, rebooted)
+	requireNoError(t, c.runCommand("recover", "trust-disks", "--fenced", rebooted.ID, "--no-images"))
+	c.verifyData(second)
 }
 
 // The protocol version cannot rise while nodes are dead, so the command must work below it.

@@ -4109,8 +4109,10 @@ type GrantTrustRequest struct {
 	FencedNodes []string `protobuf:"bytes,1,rep,name=fenced_nodes,json=fencedNodes,proto3" json:"fenced_nodes,omitempty"`
 	Rebooted    bool     `protobuf:"varint,2,opt,name=rebooted,proto3" json:"rebooted,omitempty"`
 	// The node that was called sets these two when it passes the call on to each node. Callers leave them empty.
-	Node          string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
-	TrustId       uint64 `protobuf:"fixed64,4,opt,name=trust_id,json=trustId,proto3" json:"trust_id,omitempty"`
+	Node    string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	TrustId uint64 `protobuf:"fixed64,4,opt,name=trust_id,json=trustId,proto3" json:"trust_id,omitempty"`
+	// No disk image that was taken after a node's last shutdown will be started. The nodes then discard their shutdown records.
+	NoImages      bool `protobuf:"varint,184,opt,name=no_images,json=noImages,proto3" json:"no_images,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4171,6 +4173,13 @@ func (x *GrantTrustRequest) GetTrustId() uint64 {
 		return x.TrustId
 	}
 	return 0
+}
+
+func (x *GrantTrustRequest) GetNoImages() bool {
+	if x != nil {
+		return x.NoImages
+	}
+	return false
 }
 
 type TrustDisksRequest struct {
@@ -4254,8 +4263,10 @@ type TrustDisksResponse struct {
 	Refusals []string `protobuf:"bytes,3,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// The shards that do not serve, and in which nodes are no write quorum.
 	WaitingShardCount uint32 `protobuf:"varint,4,opt,name=waiting_shard_count,json=waitingShardCount,proto3" json:"waiting_shard_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The nodes with shutdown records. Their trust counts only together with that of the voters that the records name.
+	RecordedNodes []string `protobuf:"bytes,184,rep,name=recorded_nodes,json=recordedNodes,proto3" json:"recorded_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TrustDisksResponse) Reset() {
@@ -4314,6 +4325,13 @@ func (x *TrustDisksResponse) GetWaitingShardCount() uint32 {
 		return x.WaitingShardCount
 	}
 	return 0
+}
+
+func (x *TrustDisksResponse) GetRecordedNodes() []string {
+	if x != nil {
+		return x.RecordedNodes
+	}
+	return nil
 }
 
 type InstallMapRequest struct {
@@ -4898,22 +4916,24 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\tall_nodes\x18\x02 \x01(\bR\ballNodes\x12#\n" +
 	"\raccept_damage\x18\x03 \x01(\bR\facceptDamage\".\n" +
 	"\x16ClearLostStateResponse\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\x81\x01\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\x9f\x01\n" +
 	"\x11GrantTrustRequest\x12!\n" +
 	"\ffenced_nodes\x18\x01 \x03(\tR\vfencedNodes\x12\x1a\n" +
 	"\brebooted\x18\x02 \x01(\bR\brebooted\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x19\n" +
-	"\btrust_id\x18\x04 \x01(\x06R\atrustId\"\x83\x01\n" +
+	"\btrust_id\x18\x04 \x01(\x06R\atrustId\x12\x1c\n" +
+	"\tno_images\x18\xb8\x01 \x01(\bR\bnoImages\"\x83\x01\n" +
 	"\x11TrustDisksRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
 	"\tall_nodes\x18\x02 \x01(\bR\ballNodes\x12!\n" +
 	"\ffenced_nodes\x18\x03 \x03(\tR\vfencedNodes\x12\x1a\n" +
-	"\brebooted\x18\x04 \x01(\bR\brebooted\"\xa3\x01\n" +
+	"\brebooted\x18\x04 \x01(\bR\brebooted\"\xcb\x01\n" +
 	"\x12TrustDisksResponse\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12+\n" +
 	"\x11unconfirmed_nodes\x18\x02 \x03(\tR\x10unconfirmedNodes\x12\x1a\n" +
 	"\brefusals\x18\x03 \x03(\tR\brefusals\x12.\n" +
-	"\x13waiting_shard_count\x18\x04 \x01(\rR\x11waitingShardCount\"\xc8\x01\n" +
+	"\x13waiting_shard_count\x18\x04 \x01(\rR\x11waitingShardCount\x12&\n" +
+	"\x0erecorded_nodes\x18\xb8\x01 \x03(\tR\rrecordedNodes\"\xc8\x01\n" +
 	"\x11InstallMapRequest\x12\x1f\n" +
 	"\vencoded_map\x18\x01 \x01(\fR\n" +
 	"encodedMap\x12Q\n" +

@@ -54,8 +54,11 @@ type Engine struct {
 	// isPlanUrgent is true if a led shard without a fast quorum has had an input since the last planning round.
 	isPlanUrgent bool
 	// isFirstStart is true until a node that started with an empty log has seen a map.
-	isFirstStart  bool
-	shuttingDown  bool
+	isFirstStart    bool
+	shuttingDown    bool
+	shutdownBeganAt time.Duration
+	// shutdownBatch contains the shutdown records, or is 0.
+	shutdownBatch uint64
 	diskError     string
 	resourceLimit string
 	shardLimits   shardLimits
@@ -142,7 +145,16 @@ func (e *Engine) SetMap(clusterMap *placement.Map) {
 func (e *Engine) SetResourceLimit(message string) { e.resourceLimit = message }
 
 // BeginShutdown makes the node hand over the shards that it leads. IsHandoverDone reports the end.
-func (e *Engine) BeginShutdown() { e.shuttingDown = true }
+func (e *Engine) BeginShutdown() {
+	if e.shuttingDown {
+		return
+	}
+	e.shuttingDown, e.shutdownBeganAt = true, e.now.Monotonic
+	// A node that leads no shard can stop before its next heartbeat, and its peers would take that for a crash.
+	for _, known := range e.peerList {
+		known.isUrgent = true
+	}
+}
 
 // ClearLostState removes the lost-state marks, on an operator's word that the data is complete.
 // The disk stays unverified: that word says nothing about the other members of a quorum.

@@ -49,7 +49,7 @@ func (e *Engine) observeShard(hosted *hostedShard) {
 			hosted.deferUntilCommitted(hosted.requestedChange)
 		}
 	}
-	if hosted.IsHalted() && !observed.isHalted {
+	if hosted.IsHalted() && !observed.isHalted && e.shutdownBatch == 0 {
 		e.GetEvents().RecordShardEvent(hosted.GetShard(), event.Event{Kind: event.ReplicaStopped, Node: e.self, Detail: hosted.GetStatus().HaltReason})
 	}
 	if observed.changeEpoch != 0 && !hosted.IsChanging() {

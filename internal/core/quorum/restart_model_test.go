@@ -2,7 +2,7 @@ package quorum
 
 // An exhaustive model of one shard in which a minority restarts, is imaged, and returns from its images, while any
 // members are silent. Quorums are judged by Voters.HasQuorum. The other members never restart, which admits the most quorums.
-// The model can also count a shutdown record, the design that journal/k16-reboot-beside-dead-voters.md rejects.
+// A member may stop with a shutdown record, which its image then contains too, and restart with or without its flush marker.
 
 import (
 	"fmt"
@@ -23,8 +23,10 @@ type modelDisk struct {
 	// commitCount is the length of the member's log.
 	commitCount  uint8
 	isRecovering bool
-	// witnesses is nonzero if the process started on a shutdown record. It counts as verified in quorums that include them.
+	// witnesses is nonzero if the process started on a shutdown record.
 	witnesses Set
+	// hasMarker is true if the process started on the machine that wrote the record. An image has no marker.
+	hasMarker bool
 	// isOld is true from a rollback until the recovery. supersededAt is then the commit of a later lineage's recovery entry, or 0.
 	isOld        bool
 	supersededAt uint8
@@ -48,15 +50,22 @@ type restartModel struct {
 func (m *restartModel) findLoss() []string {
 	m.histories = map[modelState][]string{{}: nil}
 	m.queue = []modelState{{}}
+	var records ShutdownRecords
 	for ; len(m.queue) > 0; m.queue = m.queue[1:] {
 		state := m.queue[0]
 		for index := range restartingCount {
 			m.addRestarts(state, index)
 		}
 		for members := range Set(1) << len(m.voters.Nodes) {
-			replies, logLength, areDisksCurrent := state.collectReplies(members)
-			if m.voters.HasQuorum(Read, replies) && logLength < state.commitCount {
+			if !m.voters.ReachesThreshold(Read, members) {
+				continue
+			}
+			replies, logLength, areDisksCurrent := state.collectReplies(members, &records)
+			if logLength < state.commitCount && m.voters.HasQuorum(Read, replies) {
 				return append(slices.Clone(m.histories[state]), fmt.Sprintf("%06b read without the last write", members))
+			}
+			if state.commitCount == maxModelCommits {
+				continue
 			}
 			if m.voters.HasQuorum(Write, replies) {
 				m.addCommits(state, members, "commit")
@@ -71,8 +80,9 @@ func (m *restartModel) findLoss() []string {
 	return nil
 }
 
-func (s *modelState) collectReplies(members Set) (replies Replies, logLength uint8, areDisksCurrent bool) {
-	replies.Silent = ^members
+func (s *modelState) collectReplies(members Set, records *ShutdownRecords) (replies Replies, logLength uint8, areDisksCurrent bool) {
+	replies.Silent, replies.Records = ^members, records
+	records.Valid = 0
 	areDisksCurrent = true
 	for index, disk := range s.disks {
 		if members.Has(index) {
@@ -86,10 +96,16 @@ func (s *modelState) collectReplies(members Set) (replies Replies, logLength uin
 		case !members.Has(index):
 		case !disk.isRecovering:
 			replies.Add(index, 0)
-		case disk.witnesses != 0 && disk.witnesses&^members == 0 && !isSuperseded:
-			replies.Add(index, Recovering|Verified)
-		default:
+		case disk.witnesses == 0:
 			replies.Add(index, Recovering)
+		case disk.hasMarker:
+			replies.Add(index, Recovering|Recorded|Verified)
+		default:
+			replies.Add(index, Recovering|Recorded)
+		}
+		replies.Records.Witnesses[index] = disk.witnesses
+		if !isSuperseded {
+			replies.Records.Valid = replies.Records.Valid.With(index)
 		}
 	}
 	return replies, logLength, areDisksCurrent
@@ -118,15 +134,16 @@ func (m *restartModel) addRestarts(state modelState, index int) {
 			next.disks[index].witnesses = witnesses
 			next.images[index] = next.disks[index]
 			m.addState(state, next, "member %d stops with the witnesses %06b, is imaged and reboots", index, witnesses)
+			if isRecord {
+				next.disks[index].hasMarker = true
+				m.addState(state, next, "member %d stops with the witnesses %06b, is imaged and restarts its process", index, witnesses)
+			}
 		}
 	}
 }
 
 // addCommits commits one write on members, with the recovery entries of any of them.
 func (m *restartModel) addCommits(state modelState, members Set, step string) {
-	if state.commitCount == maxModelCommits {
-		return
-	}
 	for recovered := range Set(1) << restartingCount {
 		next := state
 		next.commitCount++
@@ -146,7 +163,7 @@ func (m *restartModel) addCommits(state modelState, members Set, step string) {
 	}
 }
 
-func TestOldDisksHideNoWriteUnlessAShutdownRecordMeetsTrust(t *testing.T) {
+func TestOldDisksAndShutdownRecordsHideNoWrite(t *testing.T) {
 	tables := [][]int{{1, 1, 1, 1, 1}}
 	if os.Getenv("WQKV_LARGE_MODEL") != "" { // 3 minutes
 		tables = append(tables, []int{2, 1, 1, 1, 1, 1}, []int{1, 1, 2, 1, 1, 1})
@@ -158,14 +175,14 @@ func TestOldDisksHideNoWriteUnlessAShutdownRecordMeetsTrust(t *testing.T) {
 		}
 		table.WriteThreshold = table.SumVotes()/2 + 1
 		table.ReadThreshold = table.WriteThreshold
-		for _, model := range []restartModel{{hasTrust: true}, {hasShutdownRecord: true}, {hasShutdownRecord: true, hasTrust: true}} {
+		for _, model := range []restartModel{{hasTrust: true}, {hasShutdownRecord: true, hasTrust: true}} {
 			t.Run(fmt.Sprintf("votes %v, record %t, trust %t", votes, model.hasShutdownRecord, model.hasTrust), func(t *testing.T) {
 				t.Parallel()
 				model.voters = NewVoters(table)
 				loss := model.findLoss()
 				t.Logf("%d states; loss: %q", len(model.histories), loss)
-				if expectsLoss := model.hasShutdownRecord && model.hasTrust; (loss != nil) != expectsLoss {
-					t.Errorf("the history with a loss is %q, expected one: %t", loss, expectsLoss)
+				if loss != nil {
+					t.Errorf("the history %q loses a write", loss)
 				}
 			})
 		}

@@ -42,6 +42,8 @@ const (
 	Unobservable
 	// Unflushed marks the early copy of a reply that waits for a flush. It can only make a member observed.
 	Unflushed
+	// Recorded: the disk of a recovering replica has a shutdown record, from protocol version 6 on.
+	Recorded
 )
 
 // Replies is the evidence of one round.
@@ -53,6 +55,9 @@ type Replies struct {
 	Observed Set
 	// Trusted members replied from the incarnation that received the same trust command as the coordinator.
 	Trusted Set
+	// Recorded members have a shutdown record. Records is nil if the coordinator knows none of those.
+	Recorded Set
+	Records  *ShutdownRecords
 }
 
 // Add records an accepting reply with the flags that it carried.
@@ -69,6 +74,9 @@ func (r *Replies) Add(index int, flags Flags) {
 	}
 	if flags&Verified != 0 {
 		r.Verified = r.Verified.With(index)
+	}
+	if flags&Recorded != 0 {
+		r.Recorded = r.Recorded.With(index)
 	}
 }
 
@@ -168,6 +176,9 @@ func (t *indexedTable) hasQuorum(kind Kind, replies Replies) bool {
 	}
 	if missing&^replies.Silent != 0 {
 		return false
+	}
+	if replies.Recorded != 0 && t.sumVotes(t.applyShutdownRecords(&replies)) >= threshold {
+		return true
 	}
 	counted := replies.Accepted &^ replies.Lost &^ replies.Waiting
 	// The operator's word covers only the members that received it, so they must intersect every write quorum by themselves.

@@ -278,6 +278,7 @@ func (r *Replica) handleVoteReply(from quorum.NodeID, reply *Message) {
 	case index < 0:
 	case reply.Accepted && !r.election.ballot.replies.Accepted.Has(index):
 		r.election.ballot.replies.Add(index, reply.Flags)
+		r.members.peers[index].voteBootID = reply.BootID
 		if r.isTrusted(from, reply.BootID) {
 			r.election.ballot.replies.Trusted = r.election.ballot.replies.Trusted.With(index)
 		}
@@ -295,6 +296,7 @@ func (r *Replica) handleVoteReply(from quorum.NodeID, reply *Message) {
 }
 
 func (r *Replica) countVotes() {
+	r.addShutdownRecords(&r.election.ballot.replies, getVoteBootID)
 	switch {
 	case r.maySkipLatePreVotes():
 		change, mustWait := r.planRequestedChange()

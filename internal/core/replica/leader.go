@@ -63,6 +63,7 @@ func (r *Replica) predictReplies(receivers quorum.Set) (replies quorum.Replies) 
 			replies.Add(index, r.getLatestFlags(index)&^quorum.Waiting)
 		}
 	}
+	r.addShutdownRecords(&replies, getLastBootID)
 	return replies
 }
 

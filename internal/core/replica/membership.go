@@ -80,5 +80,6 @@ func (r *Replica) collectAcknowledgements(index uint64) quorum.Replies {
 			replies.Silent = replies.Silent.With(memberIndex)
 		}
 	}
+	r.addShutdownRecords(&replies, getAcknowledgedBootID)
 	return replies
 }

@@ -13,6 +13,9 @@ package replica
 import "bunting.example/wqkv/internal/core/quorum"
 
 func canBeObserved(flags quorum.Flags) bool {
+	if flags&quorum.Recorded != 0 {
+		return false
+	}
 	isUnverified := flags&quorum.Lost != 0 || flags&(quorum.Recovering|quorum.Verified) == quorum.Recovering
 	return isUnverified && flags&quorum.Unobservable == 0
 }

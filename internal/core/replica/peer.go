@@ -12,9 +12,13 @@ type peer struct {
 	lastFlags  quorum.Flags
 	// electionPosition is the log position in the latest reply to a vote request or a poll.
 	electionPosition Position
-	silence          silenceTimers
-	repair           repairCopy
-	notice           catchUpNotice
+	// voteBootID is that of the member's accepted reply in the current ballot.
+	voteBootID uint64
+	// shutdown is the last record that the member has reported, or nil.
+	shutdown *reportedShutdown
+	silence  silenceTimers
+	repair   repairCopy
+	notice   catchUpNotice
 }
 
 // getLatestFlags returns the flags of a member's latest reply, or this replica's present ones.

@@ -20,6 +20,8 @@ const (
 	entriesRecord
 	// incarnationsRecord follows a base record that has incarnations.
 	incarnationsRecord
+	// shutdownRecord, from protocol version 6 on, is repeated after each base record until it is discarded.
+	shutdownRecord recordKind = 184
 )
 
 type hardState struct {
@@ -78,6 +80,9 @@ type persistence struct {
 	// While acknowledgedBatch is unflushed, its queue in Env has this replica's acknowledgement at acknowledgementIndex.
 	acknowledgedBatch    uint64
 	acknowledgementIndex int
+	// shutdown has no witnesses unless the replica has a shutdown record. shutdownDiscardBatch discards the last one.
+	shutdown             shutdown
+	shutdownDiscardBatch uint64
 }
 
 func (r *Replica) beginRecord(kind recordKind) []byte {
@@ -110,6 +115,9 @@ func (r *Replica) saveBase(base Base, checkpointID uint64) {
 	r.env.Batch = r.state.appendTo(base.appendTo(codec.AppendUint64(r.beginRecord(baseRecord), checkpointID)))
 	if len(base.incarnations) > 0 {
 		r.env.Batch = base.incarnations.appendTo(r.beginRecord(incarnationsRecord))
+	}
+	if len(r.disk.shutdown.witnesses) > 0 {
+		r.saveShutdown()
 	}
 	r.disk.baseBatch, r.disk.savedIndex = r.env.OpenBatch, base.Position.Index
 	r.saveEntries()

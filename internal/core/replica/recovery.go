@@ -37,6 +37,7 @@ func (r *Replica) finishRecovery() {
 		return
 	}
 	r.recovery.recovering = false
+	r.DiscardShutdownRecord()
 	r.policy.invalidate()
 	if r.state.Lost {
 		r.state.Lost = false
@@ -63,6 +64,9 @@ func (r *Replica) getFlags() quorum.Flags {
 	}
 	if r.env.IsDiskVerified && !r.recovery.isRevoked {
 		flags |= quorum.Verified
+	}
+	if r.HasShutdownRecord() {
+		flags |= quorum.Recorded
 	}
 	if r.recovery.trust.id != 0 && canBeObserved(flags) {
 		flags |= quorum.Unobservable

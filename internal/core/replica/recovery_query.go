@@ -75,10 +75,12 @@ func (r *Replica) sendRecoveryQueries(needsQuorum bool) {
 		if policy := r.getPolicy(); (policy.Down | policy.Overdue).Has(index) && member.silence.unanswered[quorum.Write].firstAt != 0 {
 			member.silence.noteRequest(r.env, quorum.Write)
 		}
-		r.send(member.node, Message{
+		query := Message{
 			Kind: RecoveryQuery, Urgent: needsQuorum, IsAwaited: needsQuorum && awaited.Has(index),
 			RPCID: uint64(r.recovery.trust.id), Position: r.log.last,
-		})
+		}
+		r.attachShutdown(&query)
+		r.send(member.node, query)
 	}
 }
 
@@ -89,12 +91,13 @@ func (r *Replica) handleRecoveryQuery(from quorum.NodeID, query *Message) {
 	if query.Urgent {
 		r.queries.lateUntil = r.env.Now + max(RoundTimeout, r.env.getMaxQueryInterval())
 	}
-	if query.IsAwaited && r.isFlushOverdue() && !canBeObserved(r.getFlags()) {
+	if query.IsAwaited && r.isFlushOverdue() && !canBeObserved(r.getFlags()) && r.getFlags()&quorum.Recorded == 0 {
 		r.revokeVerification()
 	}
 	if !r.HasData() {
 		return
 	}
+	r.noteReportedShutdown(from, query)
 	r.answerTrustQuery(from, TrustID(query.RPCID))
 	committed := r.log.getPosition(r.log.commitIndex)
 	switch count := len(r.incarnations); {

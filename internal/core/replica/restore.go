@@ -20,6 +20,7 @@ type Image struct {
 	commitIndex     uint64
 	// oldCommitIndex is commitIndex at the last ApplyOldEntries.
 	oldCommitIndex uint64
+	shutdown       shutdown
 }
 
 // ReplayRecords applies the records of one batch to images. Records that precede
@@ -47,6 +48,11 @@ func ReplayRecords(images map[quorum.ShardID]*Image, sequence uint64, reader *co
 			if incarnations := readIncarnationList(reader); image != nil {
 				image.base.incarnations = incarnations
 			}
+		case shutdownRecord:
+			decoded := readShutdown(reader)
+			if image != nil {
+				image.shutdown = decoded
+			}
 		default:
 			reader.Fail()
 		}
@@ -73,6 +79,7 @@ func (i *Image) replayEntries(after, commitIndex uint64, entries []byte) bool {
 // only the term and the tombstone remain. It uses no node until Attach, so calls for different shards may run in parallel.
 func (i *Image) Restore(application Application, shard quorum.ShardID, hasCheckpoint bool) *Replica {
 	r := &Replica{env: &Env{}, application: application, shard: shard, log: Log{shard: shard}, state: i.state}
+	r.disk.shutdown = i.shutdown
 	if !hasCheckpoint {
 		r.state.Lost = true
 		r.loadBase(Base{})

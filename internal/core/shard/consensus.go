@@ -46,6 +46,10 @@ func (s *Shard) OverruleCommitReports()                     { s.replica.Overrule
 func (s *Shard) AcceptMissingData()                         { s.replica.AcceptMissingData() }
 func (s *Shard) HandOverTo(target quorum.NodeID) error      { return s.replica.HandOverTo(target) }
 func (s *Shard) Halt(reason string)                         { s.replica.Halt(reason) }
+func (s *Shard) DiscardShutdownRecord()                     { s.replica.DiscardShutdownRecord() }
+func (s *Shard) RecordShutdown(isAbsent func(quorum.NodeID) bool) bool {
+	return s.replica.RecordShutdown(isAbsent)
+}
 func (s *Shard) Reweight(table quorum.Table, reason string, manual bool) (uint64, error) {
 	return s.replica.Reweight(table, reason, manual)
 }
@@ -68,6 +72,7 @@ func (s *Shard) HasCapacity() bool               { return s.replica.GetPolicy().
 func (s *Shard) HasCommittedInTerm() bool        { return s.replica.HasCommittedInTerm() }
 func (s *Shard) HasDeferredReplies() bool        { return s.replica.HasDeferredReplies() }
 func (s *Shard) HasRequestedChange() bool        { return s.replica.HasRequestedChange() }
+func (s *Shard) HasShutdownRecord() bool         { return s.replica.HasShutdownRecord() }
 func (s *Shard) HasSuccessor() bool              { return s.replica.HasSuccessor() }
 func (s *Shard) IsAwaitingData() bool            { return s.replica.IsAwaitingData() }
 func (s *Shard) IsChanging() bool                { return s.replica.IsChanging() }

@@ -176,3 +176,13 @@ func (n *Node) HandOverLeadership(ctx context.Context) error {
 	}
 	return n.waitUntil(ctx, func(e *engine.Engine) (bool, error) { return e.IsHandoverDone(), nil })
 }
+
+// RecordShutdown ends a graceful shutdown. It halts the replicas whose shards would wait for dead voters after a reboot, and flushes their shutdown records.
+func (n *Node) RecordShutdown(ctx context.Context) error {
+	recordCount, err := queryLoop(ctx, n, func(e *engine.Engine) (int, error) { return e.RecordShutdown(), nil })
+	if err != nil || recordCount == 0 {
+		return err
+	}
+	n.logger.Info("writing shutdown records, since other voters are down", "shards", recordCount)
+	return n.waitUntil(ctx, func(e *engine.Engine) (bool, error) { return e.IsShutdownFlushed(), nil })
+}

@@ -159,15 +159,25 @@ func (n *Node) fenceHosts(isRebootConfirmed bool) (refusal error) {
 }
 
 // TrustDisk declares that the disks of the nodes that receive id were not rolled back.
-func (n *Node) TrustDisk(ctx context.Context, id replica.TrustID, fencing Fencing) error {
+// hasNoImages declares that no image of this disk from after its last shutdown will be started. Without that, the shutdown records stay.
+func (n *Node) TrustDisk(ctx context.Context, id replica.TrustID, fencing Fencing, hasNoImages bool) (keepsShutdownRecords bool, err error) {
 	isVerified, err := queryLoop(ctx, n, func(e *engine.Engine) (bool, error) { return e.IsDiskVerified(), nodedeadline.CheckDeadline(ctx) })
 	if err != nil {
-		return err
+		return false, err
 	}
 	if !isVerified {
 		if err := n.fenceHosts(fencing != FenceNoHost); err != nil && fencing != FenceAllHosts {
-			return err
+			return false, err
 		}
 	}
-	return n.runBeforeDeadline(ctx, func(e *engine.Engine) { e.TrustDisk(id) })
+	return queryLoop(ctx, n, func(e *engine.Engine) (bool, error) {
+		if err := nodedeadline.CheckDeadline(ctx); err != nil {
+			return false, err
+		}
+		if hasNoImages {
+			e.DiscardShutdownRecords()
+		}
+		e.TrustDisk(id)
+		return !hasNoImages && e.CountShutdownRecords() > 0, nil
+	})
 }

@@ -27,7 +27,7 @@ func (s *server) TrustDisks(ctx context.Context, request *connect.Request[wqkvv1
 		return nil, newError(connect.CodeFailedPrecondition,
 			"trust counts only among nodes that receive one command; send all_nodes to a node of this release, as `wqkv recover trust-disks` does")
 	}
-	return s.trustAllDisks(ctx, request.Msg.FencedNodes, request.Msg.Rebooted)
+	return s.trustAllDisks(ctx, &wqkvv1.GrantTrustRequest{FencedNodes: request.Msg.FencedNodes, Rebooted: request.Msg.Rebooted})
 }
 
 // GrantTrust is a method of its own, since a node of the previous release must not act on any part of it.
@@ -42,7 +42,7 @@ func (s *server) GrantTrust(ctx context.Context, request *connect.Request[wqkvv1
 	case (message.TrustId == 0) != (message.Node == ""):
 		return nil, newError(connect.CodeInvalidArgument, "only one of node and trust_id is set, expected neither")
 	case message.TrustId == 0:
-		return s.trustAllDisks(ctx, message.FencedNodes, message.Rebooted)
+		return s.trustAllDisks(ctx, message)
 	case !s.isLocal(message.Node):
 		return forwardDeclaration(ctx, s, message.Node, wqkvv1connect.AdminClient.GrantTrust, request)
 	}
@@ -52,7 +52,8 @@ func (s *server) GrantTrust(ctx context.Context, request *connect.Request[wqkvv1
 	} else if message.Rebooted {
 		fencing = node.FenceSameMachine
 	}
-	switch err := s.node.TrustDisk(ctx, replica.TrustID(message.TrustId), fencing); {
+	keepsShutdownRecords, err := s.node.TrustDisk(ctx, replica.TrustID(message.TrustId), fencing, message.NoImages)
+	switch {
 	case errors.Is(err, node.ErrUnfencedHost):
 		return nil, newError(connect.CodeFailedPrecondition, "%w; reboot or power off the earlier machine of this and every other cloned or moved node, then pass --fenced %s", err, s.config.Name)
 	case errors.Is(err, node.ErrUnconfirmedReboot):
@@ -60,17 +61,21 @@ func (s *server) GrantTrust(ctx context.Context, request *connect.Request[wqkvv1
 	case err != nil:
 		return nil, connect.NewError(connect.CodeUnknown, err)
 	}
-	s.config.Logger.Warn("an operator declared the disk current", "trust_id", message.TrustId)
-	return connect.NewResponse(&wqkvv1.TrustDisksResponse{Nodes: []string{s.config.Name}}), nil
+	s.config.Logger.Warn("an operator declared the disk current", "trust_id", message.TrustId, "no_images", message.NoImages)
+	response := &wqkvv1.TrustDisksResponse{Nodes: []string{s.config.Name}}
+	if keepsShutdownRecords {
+		response.RecordedNodes = response.Nodes
+	}
+	return connect.NewResponse(response), nil
 }
 
 // trustAllDisks succeeds although nodes do not answer: they are the reason for the call.
-func (s *server) trustAllDisks(ctx context.Context, fencedNodes []string, isRebooted bool) (*connect.Response[wqkvv1.TrustDisksResponse], error) {
+func (s *server) trustAllDisks(ctx context.Context, declaration *wqkvv1.GrantTrustRequest) (*connect.Response[wqkvv1.TrustDisksResponse], error) {
 	clusterMap, err := s.getCurrentMap(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range fencedNodes {
+	for _, name := range declaration.FencedNodes {
 		if _, err := findNode(clusterMap, name); err != nil {
 			return nil, err
 		}
@@ -79,28 +84,39 @@ func (s *server) trustAllDisks(ctx context.Context, fencedNodes []string, isRebo
 	defer cancel()
 	nodes := listCurrentNodes(clusterMap)
 	trustID := rand.Uint64() | 1
-	statuses, callErrors := callEach(ctx, nodes, queryTimeout, func(ctx context.Context, target placement.Node) (*wqkvv1.NodeStatus, error) {
+	type grantResult struct {
+		status        *wqkvv1.NodeStatus
+		recordedNodes []string
+	}
+	results, callErrors := callEach(ctx, nodes, queryTimeout, func(ctx context.Context, target placement.Node) (grantResult, error) {
 		status, err := s.GetNodeStatus(ctx, connect.NewRequest(&wqkvv1.GetNodeStatusRequest{Node: target.Name}))
 		if err != nil {
-			return nil, err
+			return grantResult{}, err
 		}
-		grant := connect.NewRequest(&wqkvv1.GrantTrustRequest{Node: target.Name, TrustId: trustID, FencedNodes: fencedNodes, Rebooted: isRebooted})
+		grant := connect.NewRequest(&wqkvv1.GrantTrustRequest{
+			Node: target.Name, TrustId: trustID, FencedNodes: declaration.FencedNodes, Rebooted: declaration.Rebooted, NoImages: declaration.NoImages,
+		})
+		var granted *connect.Response[wqkvv1.TrustDisksResponse]
 		if s.isLocal(target.Name) {
-			_, err = s.GrantTrust(ctx, grant)
+			granted, err = s.GrantTrust(ctx, grant)
 		} else {
 			// A node that is 800 ms slow has no time for the further round trip of forwardDeclaration.
-			_, err = forwardRequest(ctx, s, target.Name, nodedeadline.WrapMethod(wqkvv1connect.AdminClient.GrantTrust, status.Msg.Info), grant)
+			granted, err = forwardRequest(ctx, s, target.Name, nodedeadline.WrapMethod(wqkvv1connect.AdminClient.GrantTrust, status.Msg.Info), grant)
 		}
-		return status.Msg, err
+		if err != nil {
+			return grantResult{status: status.Msg}, err
+		}
+		return grantResult{status.Msg, granted.Msg.RecordedNodes}, nil
 	})
 	response := &wqkvv1.TrustDisksResponse{}
 	var reports []clusterstatus.Report
 	var lostCount uint32
 	for index, target := range nodes {
-		lostCount += statuses[index].GetLostStateCount()
-		reports = append(reports, clusterstatus.Report{Status: statuses[index]})
+		lostCount += results[index].status.GetLostStateCount()
+		reports = append(reports, clusterstatus.Report{Status: results[index].status})
 		if callErrors[index] == nil {
 			response.Nodes = append(response.Nodes, target.Name)
+			response.RecordedNodes = append(response.RecordedNodes, results[index].recordedNodes...)
 			continue
 		}
 		response.UnconfirmedNodes = append(response.UnconfirmedNodes, target.Name)

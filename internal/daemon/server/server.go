@@ -215,6 +215,7 @@ func (s *server) serve(ctx context.Context) error {
 	logger.Info("shutting down")
 	s.runShutdownStep("leadership handover", s.node.HandOverLeadership)
 	s.runShutdownStep("request drain", s.port.Shutdown)
+	s.runShutdownStep("shutdown record", s.node.RecordShutdown)
 	return nil
 }
 

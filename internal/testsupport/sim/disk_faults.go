@@ -23,6 +23,8 @@ type damageState struct {
 	twinnedNodes nodeSet
 	// hasLastingStall keeps cutPowerAndStallDisk from ending its own stall by another reboot.
 	hasLastingStall bool
+	// hasPlannedReboot is true once startPlannedReboot has run.
+	hasPlannedReboot bool
 	// nextTrustAt lets a trust command take effect before the next one replaces it.
 	nextTrustAt time.Duration
 }
@@ -52,6 +54,7 @@ func (c *cluster) scheduleRestart(n *node) {
 func (c *cluster) restartGracefully() {
 	if p := c.drawVictim().process; p != nil {
 		p.post(p.engine.BeginShutdown)
+		p.postAfter(drainDuration, p.recordShutdown)
 		c.scheduleRepair(func() {
 			p.activate()
 			p.stop(cleanShutdown)

@@ -78,6 +78,7 @@ func (c *cluster) overrideIfAsked(shard *shardOracle, kind quorum.Kind, core nod
 	}
 	if c.now >= c.nextTrustAt && slices.ContainsFunc(c.nodes, isAsking) {
 		c.count("operator trusts the disks")
+		c.discardShutdownRecords(core) // no image is restored after the fault phase
 		c.trustDisks(core)
 	}
 }

@@ -48,6 +48,8 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 			configureReplacedMinority(&s)
 		} else if isTrustSeed(seed) {
 			configureTrust(&s)
+		} else if isPlannedRebootSeed(seed) {
+			configurePlannedReboots(&s)
 		} else if isOnsetSeed(seed) {
 			c.configureOnset(&s)
 		} else if isLedgerSeed(seed) {

@@ -46,7 +46,11 @@ acknowledged writes can be lost.
 A node refuses while an earlier machine could return with an old disk that it takes for current. A rebooted
 node cannot tell its machine from an identical clone: power off the original of every cloned or moved node in
 the cluster, also of one that is down or healthy, then pass --rebooted.
-For a node that has moved, reboot or power off the earlier machine, then name the node in --fenced.`,
+For a node that has moved, reboot or power off the earlier machine, then name the node in --fenced.
+
+A node that was shut down beside dead nodes counts only together with the nodes that were running then, because
+an image of its disk could later serve with those. If they cannot return, delete every image and snapshot that
+was taken since that shutdown, then pass --no-images.`,
 		Example: `  wqkv recover trust-disks --rebooted
   wqkv recover trust-disks --rebooted --fenced n1`,
 		Args: cobra.NoArgs,
@@ -54,8 +58,9 @@ For a node that has moved, reboot or power off the earlier machine, then name th
 	flags := addClientFlags(command)
 	fencedNodes := command.Flags().StringSlice("fenced", nil, "`nodes` whose earlier machines were rebooted or powered off")
 	isRebooted := command.Flags().Bool("rebooted", false, "declare that no machine of the cluster is a clone whose original is still on")
+	hasNoImages := command.Flags().Bool("no-images", false, "declare that no disk image taken since a node's last shutdown will be started")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		request := &wqkvv1.GrantTrustRequest{FencedNodes: *fencedNodes, Rebooted: *isRebooted}
+		request := &wqkvv1.GrantTrustRequest{FencedNodes: *fencedNodes, Rebooted: *isRebooted, NoImages: *hasNoImages}
 		response, err := sendDeclaration(command.Context(), flags, wqkvv1connect.AdminClient.GrantTrust, request)
 		if err != nil {
 			return err
@@ -66,6 +71,11 @@ For a node that has moved, reboot or power off the earlier machine, then name th
 			}
 			if unconfirmed := response.GetUnconfirmedNodes(); len(unconfirmed) > 0 {
 				fmt.Fprintf(output, "No confirmation from %s.\n", escapeText(strings.Join(unconfirmed, ", ")))
+			}
+			recorded := response.GetRecordedNodes()
+			if len(recorded) > 0 {
+				fmt.Fprintf(output, "%s shut down beside dead nodes. Shards keep waiting if they lack the nodes that were running then: start those, or see --no-images.\n",
+					escapeText(strings.Join(recorded, ", ")))
 			}
 			if count := response.GetWaitingShardCount(); count > 0 {
 				fmt.Fprintf(output, "%d shards keep waiting, since the trusted nodes are no quorum of them.\n", count)
