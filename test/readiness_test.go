@@ -63,16 +63,26 @@ func (c *testCluster) waitForGRPCHealth(expected grpchealth.Status, nodes ...dev
 	}
 }
 
-func TestSurvivorsOfExitedMajorityPassGRPCHealthUnlessCutOff(t *testing.T) {
-	c := startCluster(t, 7, 5)
+// K32: a node cannot tell silent peers from dead ones, so its gRPC health follows the quorums that it reaches.
+func TestMinorityPassesGRPCHealthOnlyWithQuorumOfSomeShard(t *testing.T) {
+	// Each shard needs 3 of its 5 members, and with 32 shards some have all the survivors. No vote or replica moves.
+	c, config := prepareCluster(t, 7, 5)
+	config.Settings.ShardCount = 32
+	config.ServerArguments = append(config.ServerArguments, "--mechanisms", "none")
+	c.startNodes(config)
 	c.waitForProbe("/readyz", http.StatusOK, c.Nodes...)
-	survivors, exited := c.Nodes[:3], c.Nodes[3:]
-	c.isolateNodes(survivors...)
-	c.waitForGRPCHealth(grpchealth.StatusNotServing, survivors...)
+	c.isolateNodes(c.Nodes[:2]...)
+	c.waitForGRPCHealth(grpchealth.StatusNotServing, c.Nodes[:2]...)
 	c.clearFaults()
 	c.waitForProbe("/readyz", http.StatusOK, c.Nodes...)
 
-	requireNoError(t, c.KillNodes(exited...))
+	survivors, dead := c.Nodes[:3], c.Nodes[3:]
+	c.isolateNodes(survivors...)
+	c.waitForProbe("/readyz", http.StatusServiceUnavailable, survivors...)
+	c.waitForGRPCHealth(grpchealth.StatusServing, survivors...)
+
+	requireNoError(t, c.KillNodes(dead...))
+	requireNoError(t, c.RestartNodes(t.Context(), survivors[0]))
 	c.waitForProbe("/readyz", http.StatusServiceUnavailable, survivors...)
 	c.waitForGRPCHealth(grpchealth.StatusServing, survivors...)
 

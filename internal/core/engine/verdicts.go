@@ -16,3 +16,25 @@ func (e *Engine) GetVerdicts() (own health.Verdict, peers []health.Verdict) {
 	}
 	return e.monitor.GetReadinessVerdict(), peers
 }
+
+// CountShardsByQuorum counts the local replicas of data shards whose members that are not Down have a write quorum, and those that lack one.
+func (e *Engine) CountShardsByQuorum() (reachableCount, unreachableCount int) {
+	for _, hosted := range e.shardList {
+		if hosted.id == quorum.SystemShard || !hosted.HasData() {
+			continue
+		}
+		table, _, _ := hosted.GetTable()
+		votes := 0
+		for _, member := range table.Members {
+			if e.monitor.GetVerdict(member.Node).State != health.Down {
+				votes += member.Votes
+			}
+		}
+		if votes >= table.WriteThreshold {
+			reachableCount++
+		} else {
+			unreachableCount++
+		}
+	}
+	return reachableCount, unreachableCount
+}

@@ -75,6 +75,9 @@ func countPeers(peers []Verdict) (counts peerCounts) {
 	return counts
 }
 
+// AreMostDown reports that the node and the peers that it reaches are less than half of the cell.
+func AreMostDown(peers []Verdict) bool { return 2*countPeers(peers).down > len(peers)+1 }
+
 // Observe returns the reason to avoid the node, or nil.
 func (j *ReadinessJudge) Observe(own Verdict, peers []Verdict, now time.Duration) error {
 	counts := countPeers(peers)

@@ -3,22 +3,22 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/health"
-	"bunting.example/wqkv/internal/core/quorum"
 )
 
 // maxUnansweredPolls is the timeout of the event loop's answer. Counting polls instead of time excludes a pause of the whole process.
 const maxUnansweredPolls = 20
 
 // WatchReadiness passes the reason why callers should avoid this node, or nil, to report, until ctx ends.
-// reportCellFault gets the judgement in which the peers that have exited count as unreachable too.
+// reportCellFault gets the judgement in which a silent majority of the peers always counts.
 func (n *Node) WatchReadiness(ctx context.Context, report, reportCellFault func(fault error)) {
 	type verdicts struct {
 		own                 health.Verdict
-		peers, runningPeers []health.Verdict
+		peers, countedPeers []health.Verdict
 	}
 	var judge, cellJudge health.ReadinessJudge
 	startTime, answers, ticks := time.Now(), make(chan verdicts, 1), time.Tick(health.ReadinessPollInterval)
@@ -28,13 +28,13 @@ func (n *Node) WatchReadiness(ctx context.Context, report, reportCellFault func(
 			return
 		case answer := <-answers:
 			unansweredCount = 0
-			report(judge.Observe(answer.own, answer.runningPeers, time.Since(startTime)))
+			report(judge.Observe(answer.own, answer.countedPeers, time.Since(startTime)))
 			reportCellFault(cellJudge.Observe(answer.own, answer.peers, time.Since(startTime)))
 		case <-ticks:
 			if unansweredCount++; unansweredCount == 1 {
 				n.inbox.pushCall(func(e *engine.Engine) {
 					own, peers := e.GetVerdicts()
-					answers <- verdicts{own, peers, n.omitExitedPeers(e.GetPeerIDs(), peers)}
+					answers <- verdicts{own, peers, omitSilentMajority(e, peers)}
 				})
 			} else if unansweredCount >= maxUnansweredPolls {
 				report(judge.NoteFault(errors.New("this node's event loop is stalled"), time.Since(startTime)))
@@ -43,14 +43,23 @@ func (n *Node) WatchReadiness(ctx context.Context, report, reportCellFault func(
 	}
 }
 
-// omitExitedPeers returns the verdicts, which are indexed like ids, of the peers that may be running. An exited peer
-// cannot be on the other side of a partition, so it is no reason to send callers to another node.
-func (n *Node) omitExitedPeers(ids []quorum.NodeID, verdicts []health.Verdict) []health.Verdict {
-	running := make([]health.Verdict, 0, len(verdicts))
-	for index, verdict := range verdicts {
-		if verdict.State != health.Down || !n.mesh.HasExited(ids[index]) {
-			running = append(running, verdict)
-		}
+// omitSilentMajority returns peers without the silent ones, if they are most of the cell and a shard has a quorum without them.
+// Whether they are dead or beyond a partition, only the nodes of this side can then serve that shard.
+func omitSilentMajority(e *engine.Engine, peers []health.Verdict) []health.Verdict {
+	if !health.AreMostDown(peers) {
+		return peers
 	}
-	return running
+	reachableCount, _ := e.CountShardsByQuorum()
+	if reachableCount == 0 {
+		return peers
+	}
+	return slices.DeleteFunc(slices.Clone(peers), health.Verdict.IsSilent)
+}
+
+// IsInPartialOutage reports that some of this node's data shards lack a reachable quorum, and that others have one.
+func (n *Node) IsInPartialOutage(ctx context.Context) (bool, error) {
+	return queryLoop(ctx, n, func(e *engine.Engine) (bool, error) {
+		reachableCount, unreachableCount := e.CountShardsByQuorum()
+		return reachableCount > 0 && unreachableCount > 0, nil
+	})
 }

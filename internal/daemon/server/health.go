@@ -3,10 +3,12 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/frontend/port"
 )
 
 // checkStartup returns nil once a rolling restart may move on to the next node. Readiness includes it.
@@ -31,7 +33,16 @@ func (s *server) checkStartup(ctx context.Context) error {
 	if slices.ContainsFunc(status.Shards, func(shard engine.ShardStatus) bool { return shard.Store.IsRestoring }) {
 		return errors.New("a restore has not finished")
 	}
-	return s.checkCatchUp(ctx, clusterMap, status)
+	catchUpError := s.checkCatchUp(ctx, clusterMap, status)
+	if catchUpError == nil {
+		return nil
+	}
+	// A replica cannot catch up without its shard's quorum.
+	isPartialOutage, err := s.node.IsInPartialOutage(ctx)
+	if err == nil && isPartialOutage {
+		return fmt.Errorf("%w; %w", catchUpError, port.ErrPartialOutage)
+	}
+	return catchUpError
 }
 
 // checkArchives also covers the replicas that have joined or lost files since checkStartup passed. Only /startupz includes it,

@@ -21,6 +21,10 @@ const startupPollInterval = 500 * time.Millisecond
 
 var errShuttingDown = errors.New("shutting down")
 
+// ErrPartialOutage marks an error of checkStartup that may last as long as other nodes are down, although the server
+// can answer for some shards. Only gRPC health passes with it.
+var ErrPartialOutage = errors.New("some shards have no reachable quorum")
+
 // Health answers three questions, each of which includes those before it:
 //   - /healthz: does the process serve HTTP?
 //   - /startupz: has it started and caught up, so that a rolling restart may move on?
@@ -41,8 +45,8 @@ type Health struct {
 	fault, cellFault          error
 	isStopping, isEndingWatch bool
 	watches                   map[*func()]struct{}
-	// startupError is the result of checkStartup that the watches were last told of.
-	startupError error
+	// isStartupFailing is the result of checkStartup, as gRPC health judges it, that the watches were last told of.
+	isStartupFailing bool
 }
 
 // NewHealth returns a Health without a fault. It calls checkStartup for every check.
@@ -130,8 +134,8 @@ func (h *Health) checkStarted(ctx context.Context) error {
 	err := h.checkStartup(ctx)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if (err == nil) != (h.startupError == nil) && ctx.Err() == nil {
-		h.startupError = err
+	if passesGRPCHealth(err) == h.isStartupFailing && ctx.Err() == nil {
+		h.isStartupFailing = !h.isStartupFailing
 		h.notifyWatches()
 	}
 	if h.isStopping {
@@ -139,6 +143,8 @@ func (h *Health) checkStarted(ctx context.Context) error {
 	}
 	return err
 }
+
+func passesGRPCHealth(err error) bool { return err == nil || errors.Is(err, ErrPartialOutage) }
 
 func (h *Health) checkRollingRestart(ctx context.Context) error {
 	if err := h.checkStarted(ctx); err != nil || h.CheckCopies == nil {
@@ -193,7 +199,7 @@ func (h grpcHealth) Check(ctx context.Context, request *grpchealth.CheckRequest)
 		return nil, connect.NewError(connect.CodeUnavailable, errShuttingDown)
 	case !isLive && !slices.Contains(h.readyServices, request.Service):
 		return nil, newError(connect.CodeNotFound, "unknown service %q", request.Service)
-	case isLive || h.checkReady(ctx, false) == nil:
+	case isLive || passesGRPCHealth(h.checkReady(ctx, false)):
 		return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
 	}
 	return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil

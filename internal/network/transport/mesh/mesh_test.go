@@ -170,30 +170,3 @@ func TestLostFrameIsFollowedByANewConnection(t *testing.T) {
 		})
 	}
 }
-
-func TestPeerHasExitedOnlyAfterCloseAndRefusal(t *testing.T) {
-	runWithPair(t, func(t *testing.T, low, high *testNode) {
-		expectExit := func(situation string, expected bool) {
-			t.Helper()
-			if low.sendFrames(50); low.HasExited(high.id) != expected {
-				t.Errorf("%s: HasExited is %t, expected %t", situation, !expected, expected)
-			}
-		}
-		high.refusesDials.Store(true)
-		expectExit("never connected", false)
-		high.refusesDials.Store(false)
-		expectExit("connected", false)
-
-		high.refusesDials.Store(true)
-		high.Disconnect(low.id)
-		expectExit("closed and refusing", true)
-		high.refusesDials.Store(false)
-		expectExit("restarted", false)
-
-		high.refusesDials.Store(true)
-		high.dropsFrames.Store(true)
-		low.sendFrames(100 * (maxSilentTicks + 2))
-		expectCount(t, "connection count after the silence", int64(low.CountConnections()), 0)
-		expectExit("silent and refusing", false)
-	})
-}
