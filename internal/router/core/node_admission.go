@@ -248,7 +248,7 @@ func (s *Session) noteResult(op *operation, result *command.Result, sentAt, now 
 	a := &s.admission
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.slowQuorum.addResult(signal == admission.SignalNone && now-sentAt > (op.deadline-op.startedAt)/2, now)
+	a.slowQuorum.addResult(op.isRead, signal == admission.SignalNone && now-sentAt > (op.deadline-op.startedAt)/2, now)
 	if signal != admission.SignalRefusal && !a.slowQuorum.isSlow && a.checkLatency(op, now-sentAt, now) {
 		signal = admission.SignalMark
 	}
@@ -316,7 +316,7 @@ func (a *nodeAdmission) noteLateResult(result *command.Result, now time.Duration
 		return // a hedge has won
 	}
 	a.timeoutCount--
-	a.slowQuorum.addResult(false, now)
+	a.slowQuorum.addLateResult(now)
 	if result.Status.IsDefinite() && !a.slowQuorum.isSlow || isOverloadRefusal(result) {
 		a.answeredLateAt = now
 		a.noteSignal(admission.SignalLate, now-admission.Interval, now) // the send time is lost
