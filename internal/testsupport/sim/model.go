@@ -19,7 +19,7 @@ type outcome struct {
 
 var kindsWithoutBalanceValue = []command.Kind{
 	command.Transfer, command.Capture, command.Void, command.Resolve, command.Lookup, command.Prepare, command.Finish,
-	command.Add, command.Snapshot, command.ListChanges, command.ReadFeed,
+	command.Add, command.Snapshot, command.ListChanges, command.ReadFeed, command.Scan,
 }
 
 func extractOutcome(kind command.Kind, result *command.Result) outcome {

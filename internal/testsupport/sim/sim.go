@@ -67,6 +67,9 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 		}
 		c.start(s)
 		c.scheduleUpgrade()
+		if isScanSeed(seed) {
+			c.scheduleScan()
+		}
 		c.runFaultPhase()
 		c.runQuorumPhase()
 		c.runConvergencePhase()
