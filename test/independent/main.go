@@ -32,7 +32,8 @@ type options struct {
 	seed                                    uint64
 	phasePattern, skippedPattern            *regexp.Regexp
 	shardCount, nodeCount                   int
-	killsDuringRaise                        bool
+	basePort                                int
+	killsDuringRaise, hasMachines           bool
 }
 
 func (o *options) includesPhase(name string) bool {
@@ -54,12 +55,14 @@ func runMain() (err error) {
 	flag.IntVar(&o.shardCount, "shards", 12, "data shards of each cluster")
 	flag.IntVar(&o.nodeCount, "nodes", 0, "nodes of the main cluster, up to 190 (default: one more than the replicas)")
 	flag.BoolVar(&o.killsDuringRaise, "kill-during-raise", false, "kill and restart nodes while the upgrade raises the protocol version")
+	flag.BoolVar(&o.hasMachines, "machines", false, "run power losses instead of the other faults, which needs root, /dev/fuse, loop devices and gcc; implies SKIP for a promise without evidence")
+	flag.IntVar(&o.basePort, "base-port", 17400, "first of the 400 ports that each run uses on its own loopback address")
 	replicaCounts := flag.String("replicas", "5,6,7", "replica counts, each of which gets its own cluster")
 	phasePattern := flag.String("phases", "", "regular expression for the phases to run; a promise without evidence then fails")
 	skippedPattern := flag.String("skip", "^$", "regular expression for the phases to omit; a promise without evidence is then reported as SKIP")
 	recordPath := flag.String("judge", "", "only judge this saved record")
 	flag.Parse()
-	needsEvidence := *skippedPattern == "^$"
+	needsEvidence := *skippedPattern == "^$" && !o.hasMachines
 	if *recordPath != "" {
 		saved, err := record.Load(*recordPath)
 		if err != nil {

@@ -20,6 +20,9 @@ type phase struct {
 }
 
 func (r *run) listPhases() []phase {
+	if r.hasMachines {
+		return r.listPowerPhases()
+	}
 	delay := durationpb.New(800 * time.Millisecond)
 	return []phase{
 		{"slow-flushes", r.delayFlushes},

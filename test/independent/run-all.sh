@@ -8,7 +8,7 @@ set -u
 
 all_stages=(faults payments resends large-faults large-payments)
 if (($# == 0)); then
-  echo "usage: $0 OUTPUT_DIRECTORY [STAGE...], where STAGE is one of: ${all_stages[*]}" >&2
+  echo "usage: $0 OUTPUT_DIRECTORY [STAGE...], where STAGE is one of: ${all_stages[*]} machines" >&2
   exit 2
 fi
 mkdir -p "$1" && output_directory=$(realpath "$1") && cd "$(dirname "$0")" || exit 2
@@ -38,7 +38,12 @@ run_stage() {
     # One machine cannot overload 100 nodes and run them too. The other skipped phases have small clusters of their own.
     large-faults) go run . -replicas 6 -nodes 100 -shards 128 -skip 'overload|replaced-minority|short-retention|bench' -output "$directory/replicas-6" ;;
     large-payments) go test ./payments -v -count 1 -timeout 1h -full -nodes 100 -run 'TestEveryFault/replicas=5' -output "$directory" ;;
-    *) echo "unknown stage $1, expected one of: ${all_stages[*]}" && false ;;
+    # This stage needs root, so it is not among the default ones.
+    machines)
+      go test ./payments -v -count 1 -timeout 1h -machines -run 'PowerLoss|Clocks|Flushes' -output "$directory" &&
+        go run . -machines -output "$directory/faults"
+      ;;
+    *) echo "unknown stage $1, expected one of: ${all_stages[*]} machines" && false ;;
   esac && rm -r "$directory"
 }
 

@@ -17,7 +17,6 @@ import (
 
 const (
 	maxProbedShardCount = 12
-	basePort            = 17400
 	recoveryTimeout     = 90 * time.Second
 )
 
@@ -104,7 +103,7 @@ func executeRun(ctx context.Context, o options, rec *record.Record) {
 		{"short-retention", func() error { return r.resendAcrossShortRetention(ctx) }},
 		{"bench", func() error { return r.benchAcrossRestore(ctx) }},
 	} {
-		if r.cluster != nil && r.includesPhase(p.name) { // These phases have clusters of their own.
+		if r.cluster != nil && !r.hasMachines && r.includesPhase(p.name) { // These phases have clusters of their own.
 			r.recordFailure(p.name, p.inject())
 		}
 	}
@@ -119,7 +118,7 @@ func (r *run) runSideCluster(ctx context.Context, name string, nodeCount int, in
 		record: &record.Record{ReplicaCount: r.record.ReplicaCount, Counts: map[string]int{}}}
 	side.shardCount = 8
 	side.cluster, err = cluster.Create(ctx, cluster.Config{Binary: r.binary, Directory: r.getPath(name), Host: r.cluster.Host,
-		BasePort: basePort + 200, NodeCount: nodeCount, ReplicaCount: r.record.ReplicaCount, ShardCount: side.shardCount, InitFlags: initFlags})
+		BasePort: r.basePort + 200, NodeCount: nodeCount, ReplicaCount: r.record.ReplicaCount, ShardCount: side.shardCount, InitFlags: initFlags})
 	defer func() { r.record.Crashes = append(r.record.Crashes, side.cluster.Close()...) }()
 	if err != nil {
 		return err
@@ -134,7 +133,7 @@ func (r *run) runSideCluster(ctx context.Context, name string, nodeCount int, in
 }
 
 func (r *run) setUp() (err error) {
-	config := cluster.Config{Binary: r.binary, Host: cluster.PickHost(), BasePort: basePort,
+	config := cluster.Config{Binary: r.binary, Host: cluster.PickHost(), BasePort: r.basePort,
 		Directory: r.getPath("foreign"), NodeCount: 5, ReplicaCount: 5, ShardCount: r.shardCount}
 	if r.foreignCluster, err = cluster.Create(r.ctx, config); err != nil {
 		return err
@@ -144,6 +143,7 @@ func (r *run) setUp() (err error) {
 	// With one spare node, replicas can move and shards differ in their members.
 	config.Directory, config.NodeCount, config.ReplicaCount = r.getPath("cluster"), cmp.Or(r.nodeCount, r.record.ReplicaCount+1), r.record.ReplicaCount
 	config.Binary = cmp.Or(r.releasedBinary, r.binary)
+	config.HasMachines = r.hasMachines
 	if r.cluster, err = cluster.Create(r.ctx, config); err != nil {
 		return err
 	}

@@ -95,7 +95,7 @@ func (r *run) backUpBesideDeadNode() error {
 // restoreBackup restores into a cluster with another shard count, reads it, and repeats writes from before the backup.
 func (r *run) restoreBackup(ctx context.Context) error {
 	restored, err := cluster.Create(ctx, cluster.Config{Binary: r.binary, Directory: r.getPath("restored"), Host: r.cluster.Host,
-		BasePort: basePort + 100, NodeCount: 5, ReplicaCount: 5, ShardCount: 7, InitFlags: []string{"--for-restore"}})
+		BasePort: r.basePort + 100, NodeCount: 5, ReplicaCount: 5, ShardCount: 7, InitFlags: []string{"--for-restore"}})
 	defer func() { r.record.Crashes = append(r.record.Crashes, restored.Close()...) }()
 	if err != nil {
 		return err

@@ -20,6 +20,7 @@ import (
 	"syscall"
 
 	"bunting.example/independent/driver"
+	"bunting.example/independent/machine"
 )
 
 // Config describes a cluster. Node i listens on Host, at BasePort + i.
@@ -31,6 +32,9 @@ type Config struct {
 	InitFlags []string
 	// ServerEnvironment has further settings of each node, which override the others.
 	ServerEnvironment []string
+	// HasMachines gives each node a disk, a boot ID and a wall clock of its own, which needs root and absolute paths.
+	// The files of such a node are out of reach: WipeDisk and its Machine replace only the whole disk.
+	HasMachines bool
 }
 
 // PickHost returns a random loopback address, which keeps other programs off the port of a killed node.
@@ -43,6 +47,8 @@ type Node struct {
 	*Process
 	Connection                      driver.Connection
 	dataDirectory, runtimeDirectory string
+	// clock is nil without a Machine.
+	clock *machine.Clock
 	// cell is as of the last Heal.
 	cell atomic.Uint32
 }
@@ -71,7 +77,10 @@ func Create(ctx context.Context, config Config) (c *Cluster, err error) {
 	arguments := []string{"init", "--replicas", strconv.Itoa(config.ReplicaCount), "--shards", strconv.Itoa(config.ShardCount)}
 	arguments = append(arguments, config.InitFlags...)
 	for range config.NodeCount {
-		node := c.defineNode("")
+		node, err := c.defineNode("")
+		if err != nil {
+			return c, err
+		}
 		if err := node.Start(); err != nil {
 			return c, err
 		}
@@ -103,7 +112,7 @@ func (c *Cluster) defineProcess(name string, portOffset int, arguments ...string
 }
 
 // defineNode gives a node a new address and new directories. An empty name selects a new name too.
-func (c *Cluster) defineNode(name string) *Node {
+func (c *Cluster) defineNode(name string) (*Node, error) {
 	number := len(c.createdNodes) + 1
 	newName := fmt.Sprintf("n%d", number)
 	name = cmp.Or(name, newName)
@@ -114,12 +123,17 @@ func (c *Cluster) defineNode(name string) *Node {
 	// The small tail does that for archive files. An earlier release ignores the variable, and would refuse the flag.
 	node.environment = append([]string{"WQKV_RUNTIME_DIR=" + node.runtimeDirectory, "WQKV_ARCHIVE_TAIL_SIZE=16KiB"}, c.ServerEnvironment...)
 	c.createdNodes = append(c.createdNodes, node)
-	return node
+	if c.HasMachines {
+		return node, node.createMachine(node.dataDirectory)
+	}
+	return node, nil
 }
 
 // StartEmptyNode starts a node with a new name, which is not a member yet.
 func (c *Cluster) StartEmptyNode() (node *Node, err error) {
-	node = c.defineNode("")
+	if node, err = c.defineNode(""); err != nil {
+		return node, err
+	}
 	node.SetRejoinClusterID(c.ID)
 	node.Connection, err = driver.Connect(node.Address, c.ID)
 	return node, errors.Join(err, node.Start())
@@ -127,7 +141,9 @@ func (c *Cluster) StartEmptyNode() (node *Node, err error) {
 
 // StartCopy starts a node with the name and a file copy of the paused original, at a new address.
 func (c *Cluster) StartCopy(original *Node) (node *Node, err error) {
-	node = c.defineNode(original.Name)
+	if node, err = c.defineNode(original.Name); err != nil {
+		return node, err
+	}
 	if err := os.CopyFS(node.dataDirectory, os.DirFS(original.dataDirectory)); err != nil {
 		return node, err
 	}
@@ -188,7 +204,7 @@ func RunJSONCommand[Output any](ctx context.Context, c *Cluster, arguments ...st
 	return output, err
 }
 
-// Close kills all processes and returns their earlier crashes. The logs and data directories stay.
+// Close kills all processes and returns their earlier crashes. The logs stay, and so do the data directories of nodes without a Machine.
 func (c *Cluster) Close() (crashes []string) {
 	Stop(syscall.SIGKILL, c.processes...)
 	for _, process := range c.processes {
@@ -197,6 +213,11 @@ func (c *Cluster) Close() (crashes []string) {
 	for _, node := range c.createdNodes {
 		if node.Connection.ClientConn != nil {
 			node.Connection.Close()
+		}
+		if node.Machine != nil {
+			if err := node.Machine.Close(); err != nil {
+				crashes = append(crashes, fmt.Sprintf("the machine of %s: %v", node.Name, err))
+			}
 		}
 	}
 	os.RemoveAll(c.runtimeDirectory)

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"bunting.example/independent/machine"
 )
 
 // DiskImage maps the relative path of each file of a data directory to its content.
@@ -43,8 +45,13 @@ func (n *Node) ListArchiveFiles() ([]string, error) {
 	return filepath.Glob(filepath.Join(n.dataDirectory, "archive", "*"))
 }
 
-// WipeDisk deletes the data directory of a stopped node.
+// WipeDisk deletes the data directory of a stopped node. A Machine is rebooted with a new disk.
 func (n *Node) WipeDisk() error {
+	if n.Machine != nil {
+		n.Machine.PowerOff()
+		n.Machine.Image = machine.Image{}
+		return n.ClearRuntimeDirectory()
+	}
 	return os.RemoveAll(n.dataDirectory)
 }
 

@@ -7,11 +7,16 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"bunting.example/independent/machine"
 )
 
 // Process is a restartable child process. Only one goroutine may control it.
 type Process struct {
-	Name, Address   string
+	Name, Address string
+	// Machine runs the process, unless it is nil.
+	Machine *machine.Machine
+
 	command         []string
 	environment     []string
 	logPath         string
@@ -36,7 +41,15 @@ func (p *Process) Start() error {
 		return err
 	}
 	defer logFile.Close()
-	command := exec.Command(p.command[0], p.command[1:]...)
+	arguments := p.command
+	if p.Machine != nil {
+		launcher, err := p.Machine.Boot()
+		if err != nil {
+			return err
+		}
+		arguments = append(launcher, arguments...)
+	}
+	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.Env = append([]string{"GOMAXPROCS=2"}, p.environment...) // No WQKV_ variable of the caller may redirect it.
 	if p.rejoinClusterID != "" {

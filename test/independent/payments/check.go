@@ -20,6 +20,7 @@ const (
 	HoldsAreTimely    Promise = "a hold neither expires early nor is captured late"
 	ReadsAreCurrent   Promise = "a read shows every acknowledged payment"
 	ListingsHaveNoGap Promise = "a listing has every earlier change of its key"
+	PeriodsAreFinal   Promise = "a listed period gets no further change"
 	FeedsHaveNoGap    Promise = "a feed has every change after its start, once and in order"
 )
 
@@ -94,6 +95,7 @@ func (c *checker) checkTimes() {
 	for _, key := range c.Keys {
 		c.checkBlocks(key)
 		c.checkReads(key)
+		c.checkPeriods(key)
 	}
 	for _, payment := range c.Payments {
 		c.checkRejections(payment)

@@ -14,11 +14,15 @@ func (c *checker) checkAnswers(payment *Payment) {
 	for _, call := range payment.Calls {
 		isTrue := true
 		switch {
+		case call.Code == "invalid_argument" && strings.Contains(call.Message, "ahead of the cluster's time"):
+			isTrue = c.hasWrongClocks(call.Interval)
 		case call.Code == "invalid_argument" || call.Code == "internal" || call.Code == "malformed":
 			isTrue = false
 		case call.Code == "failed_precondition" || call.State == "expired":
 			// A restored cluster cannot tell a write that it lacks from a lost one.
 			isTrue = c.IsRestored && (!payment.HasIdempotencyKey || call.Start < openedAt) || c.Retention > 0 && call.End-payment.Start > c.Retention/2
+			// Request IDs expire by the wall clocks.
+			isTrue = isTrue || !payment.HasIdempotencyKey && c.hasWrongClocks(Interval{payment.Start, call.End})
 		case call.Code != "":
 		case call.Method == "Lookup":
 			isTrue = isLookupTrue(call.State, end) && (call.State != "not_found" || call.Start < openedAt) && (call.State != "held" || call.Start < closedAt)
@@ -116,11 +120,17 @@ func (p *Payment) findAcknowledgements() (openedAt, closedAt time.Duration) {
 func (c *checker) checkHoldTimes(hold *Payment) {
 	// The timeout is measured in whole milliseconds, at each of its ends.
 	const precision = 5 * time.Millisecond
-	openedAt, _ := hold.findAcknowledgements()
-	if c.endings[hold.Identity] == captured && hold.findStepStart("capture")-openedAt > hold.HoldTimeout+precision {
+	openedAt, closedAt := hold.findAcknowledgements()
+	captureStart := hold.findStepStart("capture")
+	if c.endings[hold.Identity] == captured && captureStart-openedAt > hold.HoldTimeout+precision {
 		c.report(HoldsAreTimely, "%+v was captured after its timeout", hold)
 	}
+	isBoundByExpiresAt := c.endings[hold.Identity] == captured && !c.hasWrongClocks(Interval{captureStart, closedAt})
 	for _, call := range hold.Calls {
+		// FirstSentAt is the wall time of Start.
+		if isBoundByExpiresAt && !call.ExpiresAt.IsZero() && captureStart-hold.Start > call.ExpiresAt.Sub(hold.FirstSentAt)+precision {
+			c.report(HoldsAreTimely, "%+v was captured after its expires_at %v", hold, call.ExpiresAt)
+		}
 		if (call.Reason == "hold_expired" || call.State == "hold_expired") && call.End < hold.Start+hold.HoldTimeout {
 			c.report(HoldsAreTimely, "%+v had expired at %v", hold, call.End)
 		}

@@ -12,6 +12,19 @@ func areEqualChanges(a, b []Change) bool {
 	return slices.EqualFunc(a, b, func(a, b Change) bool { return reflect.DeepEqual(a, b) })
 }
 
+// checkPeriods exempts a period after which most clocks were wrong, since a large step back reopens it.
+func (c *checker) checkPeriods(key *Key) {
+	for _, period := range key.Periods {
+		for index, change := range key.Statement {
+			isMissing := change.Version > period.LastVersion && key.ChangeTimes[index].Before(period.EndTime)
+			if isMissing && !c.hasWrongClocks(Interval{period.Start, never}) {
+				c.report(PeriodsAreFinal, "%+v of %s lacks %+v from %v", period, key.Name, change, key.ChangeTimes[index])
+				break
+			}
+		}
+	}
+}
+
 func (c *checker) checkListings(key *Key) {
 	for _, listing := range key.Listings {
 		if len(listing) == 0 || !areEqualChanges(listing, key.Statement[:min(len(listing), len(key.Statement))]) {

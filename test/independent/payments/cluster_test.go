@@ -29,6 +29,7 @@ const (
 var (
 	isFullRun        = flag.Bool("full", false, "run every fault, at 5, 6 and 7 replicas")
 	fullRunNodeCount = flag.Int("nodes", 0, "nodes of each cluster of TestEveryFault (default: two more than the replicas)")
+	basePort         = flag.Int("base-port", 20600, "port of each cluster's proxy, which its nodes follow")
 	outputDirectory  = flag.String("output", "", "directory that keeps each test's logs (default: a temporary one)")
 
 	buildDirectory string
@@ -75,8 +76,8 @@ func startCluster(t *testing.T, name string, build func() (string, error), confi
 		config.Directory = filepath.Join(*outputDirectory, t.Name(), name)
 	}
 	config.Host = cluster.PickHost()
-	config.BasePort = 20600
-	config.ServerEnvironment = append(config.ServerEnvironment, "WQKV_ARCHIVE_TAIL_SIZE=8KiB")
+	config.BasePort = *basePort
+	config.ServerEnvironment = append([]string{"WQKV_ARCHIVE_TAIL_SIZE=8KiB"}, config.ServerEnvironment...)
 	c.Cluster, err = cluster.Create(t.Context(), config)
 	t.Cleanup(func() {
 		for _, crash := range c.Close() {

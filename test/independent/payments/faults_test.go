@@ -144,12 +144,16 @@ func TestEveryFault(t *testing.T) {
 	})
 }
 
+func (w *workload) setRetention(retention time.Duration) {
+	w.record.Retention = retention
+	w.runCommand("settings", "set", fmt.Sprint("idempotency_retention=", retention), fmt.Sprint("request_retention=", retention), "--confirm")
+}
+
 // Some shards are down for longer than the retentions, while the others serve and forget.
 func TestOutagesBeyondRetention(t *testing.T) {
 	runWithEveryReplicaCount(t, func(t *testing.T, replicaCount int) {
 		w := startDefaultWorkload(t, replicaCount, 3, 12)
-		w.record.Retention = 3 * time.Second
-		w.runCommand("settings", "set", fmt.Sprint("idempotency_retention=", w.record.Retention), fmt.Sprint("request_retention=", w.record.Retention), "--confirm")
+		w.setRetention(3 * time.Second)
 		killForLonger := func() {
 			w.killBeyondMinority()
 			time.Sleep(2 * w.record.Retention)

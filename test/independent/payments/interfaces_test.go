@@ -117,6 +117,8 @@ func convertResponse(response proto.Message) (answer Answer) {
 			answer.Balance = value.Int()
 		case "state", "outcome":
 			answer.State = value.String()
+		case "expires_at":
+			answer.ExpiresAt = value.Message().Interface().(*timestamppb.Timestamp).AsTime()
 		}
 		return true
 	})
@@ -145,7 +147,7 @@ func sendWithGoClient(ctx context.Context, store *client.Client, p *Payment, cal
 	case call.IsResolve:
 		resolved, err = store.Resolve(ctx, map[string]client.Write{"Transfer": write, "Capture": capture, "Void": void}[call.Method])
 		result = client.WriteResult{Applied: resolved.Outcome == client.OutcomeApplied, Refunded: resolved.Refunded, Reason: resolved.Reason,
-			FailedLegIndex: resolved.FailedLegIndex, Version: resolved.Version, Balance: resolved.Balance}
+			FailedLegIndex: resolved.FailedLegIndex, Version: resolved.Version, Balance: resolved.Balance, ExpiresAt: resolved.ExpiresAt}
 	case call.Method == "Void":
 		result, err = store.Void(ctx, void)
 	case call.Method == "Capture":
@@ -158,6 +160,6 @@ func sendWithGoClient(ctx context.Context, store *client.Client, p *Payment, cal
 	if failure, ok := errors.AsType[*client.Error](err); ok {
 		return Answer{Code: failure.Class.Error(), Message: failure.Message}
 	}
-	return Answer{State: string(resolved.Outcome), Outcome: Outcome{IsApplied: result.Applied, IsRefunded: result.Refunded, Reason: string(result.Reason),
+	return Answer{State: string(resolved.Outcome), ExpiresAt: result.ExpiresAt, Outcome: Outcome{IsApplied: result.Applied, IsRefunded: result.Refunded, Reason: string(result.Reason),
 		FailedLegIndex: result.FailedLegIndex, Version: result.Version, Balance: result.Balance}}
 }

@@ -31,6 +31,11 @@ type workload struct {
 	// keyNames is indexed by asset. The first of each is the bank, which has no bound.
 	keyNames map[string][]string
 
+	// checksClocks adds the clients whose answers depend on wall clocks.
+	checksClocks bool
+	// mayRefuseRequestIDs means that most clocks will be wrong.
+	mayRefuseRequestIDs bool
+
 	// mutex guards record, and the slices and ConvertedAt in it.
 	mutex  sync.Mutex
 	record Record
@@ -129,8 +134,14 @@ func (w *workload) runClients(inject func()) {
 	start(2, 50*time.Millisecond, w.repeatOldCall)
 	start(1, time.Second, w.exportSums)
 	start(1, time.Second, w.recordListing)
+	if w.checksClocks {
+		start(40, 60*time.Millisecond, w.captureNearExpiry)
+		start(2, 200*time.Millisecond, w.recordPeriod)
+	}
 	if w.record.Retention == 0 { // The checker must know the outcome of each of these writes.
-		start(1, 2*time.Second, w.convertKey)
+		if !w.mayRefuseRequestIDs {
+			start(1, 2*time.Second, w.convertKey)
+		}
 		for _, names := range w.keyNames {
 			for _, name := range names[1:5] {
 				start(1, 400*time.Millisecond, func() { w.changeRules(w.record.Keys[name]) })
@@ -263,6 +274,15 @@ func (w *workload) openAndCloseHold() {
 	closeByOther := func() { w.closeHold(hold, otherClosings[resolved]) }
 	for _, closeHold := range pickRandom([]func(){closeByResolved}, []func(){closeByResolved}, []func(){closeByOther}, []func(){closeByResolved, closeByOther}) {
 		calls.Go(closeHold)
+	}
+}
+
+// captureNearExpiry keeps a hold open for long enough that outages begin and end within its timeout.
+func (w *workload) captureNearExpiry() {
+	hold := w.addPayment(&Payment{Legs: w.drawLegs(), HoldTimeout: time.Second + rand.N(10*time.Second).Truncate(time.Millisecond)})
+	if w.settle(hold, "Transfer").IsApplied {
+		time.Sleep(hold.HoldTimeout + pickRandom(-time.Second, -100*time.Millisecond, 10*time.Millisecond, 10*time.Millisecond))
+		w.closeHold(hold, "Capture")
 	}
 }
 

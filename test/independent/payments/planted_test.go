@@ -33,6 +33,8 @@ func buildCheckoutRecord() *Record {
 	record.Keys["fees"].Reads = []Read{{Interval: Interval{19, 23}, Method: "Get"}, {Interval: Interval{22, 23}, Method: "GetAccount", Balance: 2}}
 	alice := record.Keys["alice"]
 	alice.Listings = [][]Change{slices.Clone(alice.Statement[:2])}
+	alice.ChangeTimes = []time.Time{time.Unix(1, 0), time.Unix(10, 0), time.Unix(15, 0)}
+	alice.Periods = []Period{{EndTime: time.Unix(15, 0), LastVersion: 10}}
 	record.Feeds = []*Feed{{Prefix: "alice", StartedAt: 5, WithSnapshot: true, ExportedBalances: map[string]int64{}, Discarded: map[string][]Change{},
 		Stored: map[string][]Change{"alice": {alice.Statement[1], {Kind: snapshotKind, Balance: 100}, alice.Statement[2]}}}}
 	return record
@@ -44,6 +46,18 @@ func addVoidedHold(r *Record, method string, outcome Outcome) {
 	hold.Calls = []Call{{Method: "Void", Answer: Answer{Outcome: Outcome{IsApplied: true}}}, {Method: method, IsResolve: true, Answer: Answer{Outcome: outcome}}}
 	r.Payments = append(r.Payments, hold)
 	r.Keys["shop"].Statement = append(r.Keys["shop"].Statement, listExpectedChanges(hold, voided, "shop")...)
+}
+
+// addCapturedHold adds a hold whose Capture is first sent 2 s after it.
+func addCapturedHold(r *Record, timeout, timeUntilExpiresAt time.Duration) {
+	sentAt := time.Unix(1e9, 0)
+	hold := &Payment{Identity: "hold", Start: 50, FirstSentAt: sentAt, HoldTimeout: timeout, Legs: []Leg{{"shop", "fees", 1}}}
+	hold.Calls = []Call{
+		{Interval: Interval{50, 51}, Method: "Transfer", Answer: Answer{Outcome: Outcome{IsApplied: true}, ExpiresAt: sentAt.Add(timeUntilExpiresAt)}},
+		{Interval: Interval{2 * time.Second, 3 * time.Second}, Method: "Capture", Answer: Answer{Outcome: Outcome{IsApplied: true}}},
+	}
+	r.Payments = append(r.Payments, hold)
+	r.Keys["shop"].Statement = append(r.Keys["shop"].Statement, listExpectedChanges(hold, captured, "shop")...)
 }
 
 func TestCheckFindsPlantedViolations(t *testing.T) {
@@ -85,6 +99,25 @@ func TestCheckFindsPlantedViolations(t *testing.T) {
 			r.Payments[2].HoldTimeout = time.Hour
 			r.Payments[2].Calls[0].Reason = "hold_expired"
 		}},
+		{"a hold is captured after its timeout", HoldsAreTimely, func(r *Record) { addCapturedHold(r, time.Second, time.Hour) }},
+		{"a hold is captured after its expires_at", HoldsAreTimely, func(r *Record) { addCapturedHold(r, time.Hour, time.Second) }},
+		{"wrong clocks let a hold outlast its timeout", HoldsAreTimely, func(r *Record) {
+			addCapturedHold(r, time.Second, time.Hour)
+			r.WrongClocks = []Interval{{0, never}}
+		}},
+		{"wrong clocks make an idempotency key expire", AnswersAreTrue, func(r *Record) {
+			r.Payments[1].HasIdempotencyKey = true
+			r.Payments[1].Calls[0].Code = "failed_precondition"
+			r.WrongClocks = []Interval{{0, never}}
+		}},
+		{"a request ID is refused after the clocks were corrected", AnswersAreTrue, func(r *Record) {
+			r.Payments[1].Calls[0].Code = "failed_precondition"
+			r.WrongClocks = []Interval{{0, 10}}
+		}},
+		{"a timestamp is refused while the clocks are right", AnswersAreTrue, func(r *Record) {
+			r.Payments[1].Calls[0].Answer = Answer{Code: "invalid_argument", Message: "request_id is 700000 ms ahead of the cluster's time"}
+		}},
+		{"a listed period gets a change", PeriodsAreFinal, func(r *Record) { r.Keys["alice"].ChangeTimes[2] = time.Unix(14, 0) }},
 		{"a read lacks an acknowledged leg", ReadsAreCurrent, func(r *Record) { r.Keys["fees"].Reads[1].Balance = 0 }},
 		{"a canceled Void closes its hold", AnswersAreTrue, func(r *Record) { addVoidedHold(r, "Void", Outcome{Reason: "canceled"}) }},
 		{"a listing skips a change", ListingsHaveNoGap, func(r *Record) { r.Keys["alice"].Listings[0][1] = r.Keys["alice"].Statement[2] }},

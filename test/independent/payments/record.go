@@ -4,6 +4,7 @@ package payments
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -21,6 +22,17 @@ type Key struct {
 	Reads         []Read
 	// Listings are the statements that were read during the faults.
 	Listings [][]Change
+	// ChangeTimes has the time of each change of Statement.
+	ChangeTimes []time.Time
+	Periods     []Period
+}
+
+// Period is the listing of a key's changes before EndTime, which had passed.
+type Period struct {
+	Interval
+	EndTime time.Time
+	// LastVersion is that of its newest change.
+	LastVersion uint64
 }
 
 // Interval is measured from the start of the test.
@@ -94,6 +106,8 @@ type Answer struct {
 	Outcome
 	// State is that of a Lookup, or the outcome of a Resolve.
 	State string
+	// ExpiresAt is set in an answer about an open hold.
+	ExpiresAt time.Time
 }
 
 // Outcome is what every repeat of a write must return.
@@ -131,6 +145,12 @@ type Record struct {
 	IsRestored bool
 	// Retention is that of both kinds of identity, or 0 if none is forgotten during the test.
 	Retention time.Duration
+	// WrongClocks has the periods in which most wall clocks may have been wrong, oldest first.
+	WrongClocks []Interval
+}
+
+func (r *Record) hasWrongClocks(period Interval) bool {
+	return slices.ContainsFunc(r.WrongClocks, func(wrong Interval) bool { return wrong.Start <= period.End && period.Start <= wrong.End })
 }
 
 // GetFirstKey returns the key that scopes the identity.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -19,7 +20,7 @@ func convertChange(row *api.Change) Change {
 	return change
 }
 
-// listChanges reads each page from a random node. It returns the changes oldest first, and their times in any order.
+// listChanges reads each page from a random node. It returns the changes and their times, oldest first.
 func (w *workload) listChanges(request *api.ListChangesRequest) (changes []Change, times []*timestamppb.Timestamp) {
 	for isFirstPage := true; isFirstPage || request.Cursor != ""; isFirstPage = false {
 		var page api.ListChangesResponse
@@ -31,6 +32,7 @@ func (w *workload) listChanges(request *api.ListChangesRequest) (changes []Chang
 		}
 	}
 	slices.Reverse(changes)
+	slices.Reverse(times)
 	return changes, times
 }
 
@@ -41,18 +43,37 @@ func (w *workload) recordListing() {
 	w.updateRecord(func() { key.Listings = append(key.Listings, listing) })
 }
 
+// recordPeriod lists the newest change of a period that has just ended.
+func (w *workload) recordPeriod() {
+	key := w.pickKey()
+	period := Period{Interval: Interval{Start: w.getTime()}, EndTime: time.Now().Truncate(time.Millisecond)}
+	var page api.ListChangesResponse
+	_, answer := w.invoke(time.Second, &api.ListChangesRequest{Key: key.Name, EndTime: timestamppb.New(period.EndTime), Limit: 1}, &page)
+	period.End = w.getTime()
+	if answer.Code == "" && len(page.Changes) > 0 {
+		period.LastVersion = page.Changes[0].Version
+		w.updateRecord(func() { key.Periods = append(key.Periods, period) })
+	}
+}
+
 // readStatementInTwoPeriods also requires that the periods before and from the time of one change have each change exactly once.
-func (w *workload) readStatementInTwoPeriods(key string) []Change {
+func (w *workload) readStatementInTwoPeriods(key string) (statement []Change, changeTimes []time.Time) {
 	statement, times := w.listChanges(&api.ListChangesRequest{Key: key, Limit: 200})
 	if len(statement) == 0 {
-		return nil
+		return nil, nil
 	}
 	boundary := pickRandom(times...)
+	if boundary.AsTime().After(time.Now()) { // Fast clocks have dated the change, and a listing would wait for that time.
+		boundary = timestamppb.Now()
+	}
 	earlier, _ := w.listChanges(&api.ListChangesRequest{Key: key, EndTime: boundary})
 	later, _ := w.listChanges(&api.ListChangesRequest{Key: key, StartTime: boundary})
 	joined := slices.SortedFunc(slices.Values(slices.Concat(earlier, later)), func(a, b Change) int { return cmp.Compare(a.Version, b.Version) })
 	if len(later) == 0 || !areEqualChanges(joined, statement) {
 		w.t.Errorf("%s has %d changes before %v and %d from then on, which are not the %d of its statement", key, len(earlier), boundary.AsTime(), len(later), len(statement))
 	}
-	return statement
+	for _, timestamp := range times {
+		changeTimes = append(changeTimes, timestamp.AsTime())
+	}
+	return statement, changeTimes
 }

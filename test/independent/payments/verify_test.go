@@ -2,6 +2,7 @@ package payments
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"regexp"
 	"slices"
 	"time"
@@ -14,9 +15,8 @@ import (
 
 var keyPadding = regexp.MustCompile("x{100,}")
 
-// verify reads the final state and checks the record. No client may be running.
-func (w *workload) verify() {
-	w.t.Helper()
+// readFinalState waits until every payment has ended, and reads the balances and the statements.
+func (w *workload) readFinalState() {
 	for _, key := range w.record.Keys {
 		w.waitUntil(func() error {
 			var response api.GetAccountResponse
@@ -40,8 +40,14 @@ func (w *workload) verify() {
 	})
 	for _, key := range w.record.Keys {
 		key.Balance = w.invokeUntilAnswered(&api.GetRequest{Key: key.Name}, &api.GetResponse{}).Balance
-		key.Statement = w.readStatementInTwoPeriods(key.Name)
+		key.Statement, key.ChangeTimes = w.readStatementInTwoPeriods(key.Name)
 	}
+}
+
+// verify reads the final state and checks the record. No client may be running.
+func (w *workload) verify() {
+	w.t.Helper()
+	w.readFinalState()
 	w.stopFeeds()
 	for promise, descriptions := range Check(&w.record) {
 		for _, description := range descriptions[:min(3, len(descriptions))] {
@@ -91,8 +97,9 @@ func (w *workload) countAnswers() map[string]int {
 
 // backup has every write that was acknowledged before start, and none that was sent after end.
 type backup struct {
-	directory  string
-	start, end time.Duration
+	directory    string
+	start, end   time.Duration
+	restoreFlags []string
 }
 
 func (w *workload) takeBackup() backup {
@@ -106,13 +113,20 @@ func (w *workload) takeBackup() backup {
 // A call that ended before the backup must be true of the restored cluster too.
 func (w *workload) verifyRestore(taken backup, shardCount int) {
 	config := cluster.Config{NodeCount: w.ReplicaCount, ReplicaCount: w.ReplicaCount, ShardCount: shardCount, InitFlags: []string{"--for-restore"}}
+	config.HasMachines = w.HasMachines
 	restored := &workload{
 		testCluster: startCluster(w.t, fmt.Sprint("restored-", shardCount), buildCheckout, config),
-		record:      Record{Keys: map[string]*Key{}, IsRestored: true},
+		record:      Record{Keys: map[string]*Key{}, IsRestored: true, WrongClocks: w.record.WrongClocks},
 	}
 	defer cluster.KillNodes(restored.ListMembers())
 	restored.origin = w.origin
-	restored.runCommand("restore", taken.directory)
+	arguments := append([]string{"restore", taken.directory}, taken.restoreFlags...)
+	if w.HasMachines {
+		faults := machineFaults{workload: restored, random: rand.New(rand.NewPCG(*faultSeed, uint64(shardCount)))}
+		faults.cutPowerDuringCommand(arguments...)
+	} else {
+		restored.runCommand(arguments...)
+	}
 	restored.exportSums()
 	for name, key := range w.record.Keys {
 		restored.record.Keys[name] = new(*key)
