@@ -2,7 +2,9 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,20 +16,44 @@ import (
 	"bunting.example/wqkv/internal/network/identity"
 )
 
-func TestClockOffsetFollowsMajorityOfNodes(t *testing.T) {
-	const expected = -5 * time.Minute
+// measureTestClocks starts a node for each of offsets, and downCount further ones that fail.
+func measureTestClocks(t *testing.T, offsets []time.Duration, downCount int) ClockBounds {
 	clusterMap, servers := &placement.Map{}, map[string]*httptest.Server{}
-	for _, offset := range []time.Duration{24 * time.Hour, 24 * time.Hour, expected, expected, expected} {
+	for index := range len(offsets) + downCount {
 		server := httptest.NewServer(connect.NewUnaryHandlerSimple(wqkvv1connect.AdminGetNodeInfoProcedure, func(context.Context, *wqkvv1.GetNodeInfoRequest) (*wqkvv1.NodeInfo, error) {
-			return &wqkvv1.NodeInfo{UnixMs: time.Now().Add(offset).UnixMilli()}, nil
+			if index >= len(offsets) {
+				return nil, errors.New("the node is down")
+			}
+			return &wqkvv1.NodeInfo{UnixMs: time.Now().Add(offsets[index]).UnixMilli()}, nil
 		}))
 		defer server.Close()
 		clusterMap.Nodes, servers[server.URL] = append(clusterMap.Nodes, placement.Node{Address: server.URL}), server
 	}
-	offset := MeasureClockOffset(t.Context(), clusterMap, func(target identity.Target) (connect.HTTPClient, string) {
+	return MeasureClockBounds(t.Context(), clusterMap, func(target identity.Target) (connect.HTTPClient, string) {
 		return servers[target.Address].Client(), target.Address
 	})
-	if (offset - expected).Abs() > time.Minute {
-		t.Errorf("the offset is %v, expected %v", offset, expected)
+}
+
+func TestClockOffsetFollowsMajorityOfNodes(t *testing.T) {
+	const day, behind = 24 * time.Hour, -5 * time.Minute
+	for name, testCase := range map[string]struct {
+		offsets   []time.Duration
+		downCount int
+		expected  ClockBounds
+	}{
+		"a majority against this machine":           {[]time.Duration{day, day, behind, behind, behind}, 0, ClockBounds{behind, behind}},
+		"a bare majority against this machine":      {[]time.Duration{behind, behind, behind}, 2, ClockBounds{behind, behind}},
+		"a fast minority beside a node that's down": {[]time.Duration{day, day, 0, 0}, 1, ClockBounds{}},
+		"a slow minority beside two":                {[]time.Duration{behind, behind, 0}, 2, ClockBounds{}},
+		"no node agrees with this machine":          {[]time.Duration{day, day, behind}, 2, ClockBounds{behind, day}},
+		"only a minority answers":                   {[]time.Duration{day, day}, 3, ClockBounds{0, day}},
+		"a minority agrees with this machine":       {[]time.Duration{0, day, day, day}, 1, ClockBounds{day, day}},
+		"no answer":                                 {nil, 5, ClockBounds{}},
+		"just under half of many nodes":             {slices.Concat(slices.Repeat([]time.Duration{day}, 10), slices.Repeat([]time.Duration{behind}, 11)), 0, ClockBounds{behind, behind}},
+	} {
+		bounds := measureTestClocks(t, testCase.offsets, testCase.downCount)
+		if (bounds.Lower-testCase.expected.Lower).Abs() > time.Minute || (bounds.Upper-testCase.expected.Upper).Abs() > time.Minute {
+			t.Errorf("%s: the bounds are %v, expected %v", name, bounds, testCase.expected)
+		}
 	}
 }

@@ -245,7 +245,7 @@ Accounts, default_asset, idempotency keys, history and holds carry over, and the
 		}
 		status := "restored"
 		err = flags.runOnCluster(command.Context(), func(cluster bulk.Cluster) error {
-			options.ClockOffset = backup.MeasureClockOffset(command.Context(), cluster.Router.GetMap(), flags.buildHTTPClient)
+			options.ClockOffset = backup.MeasureClockBounds(command.Context(), cluster.Router.GetMap(), flags.buildHTTPClient).Upper
 			_, err := verified.Restore(command.Context(), cluster, options)
 			return err
 		})
