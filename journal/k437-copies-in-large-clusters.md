@@ -49,7 +49,7 @@ A temporary build counted each router's messages by kind and by the capacity of 
 | | Before | After |
 |---|---|---|
 | Search probes | 59,500 | 800 |
-| Detours of credits | 40,200 | Under 1,200 |
+| Detours of credits | 43,700 | 120 |
 | Dials | 7,300 | 350 |
 | Frames to one-core machines (1,500 and 600 while healthy) | 31,800 | 3,900 |
 

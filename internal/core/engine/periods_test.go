@@ -101,3 +101,53 @@ func TestPeriodIsRefusedBeforeItsEndWhileHistoryIsTurnedOn(t *testing.T) {
 		c.ExpectStatus(listing, command.StatusUnavailable)
 	}
 }
+
+// Only three of five nodes return, so their bounds on the time include the wrong clocks.
+func TestSlowMinorityDatesNoChangeInClosedPeriod(t *testing.T) {
+	t.Parallel()
+	const clockError = -20 * time.Minute
+	for _, clockErrors := range [][]time.Duration{{clockError, clockError, 0}, {clockError, 0, clockError}, {0, clockError, clockError}} {
+		c := checkCluster{startSettingsCluster(t)}
+		endMs := c.getUnixMs()
+		c.expectPage(c.submitPeriod(1, math.MinInt64, endMs))
+		leader := c.rebootWithClockErrors(time.Second, clockErrors...)
+		c.incrementSource(leader, 1)
+		c.expectNewestRecord(leader, sourceShard, history.KindAdd, endMs)
+		c.expectRefusal(c.submitPeriod(leader, endMs, c.getUnixMs()), command.StatusUnavailable, command.RefusalClockSkew)
+	}
+}
+
+func TestFastMinorityClosesNoFuturePeriod(t *testing.T) {
+	t.Parallel()
+	const clockError = time.Hour
+	for _, clockErrors := range [][]time.Duration{{clockError, clockError, 0}, {clockError, 0, clockError}, {0, clockError, clockError}} {
+		c := checkCluster{startSettingsCluster(t)}
+		leader := c.rebootWithClockErrors(time.Second, clockErrors...)
+		c.incrementSource(leader, 1)
+		c.expectRefusal(c.submitPeriod(leader, math.MinInt64, c.getUnixMs()+(clockError/2).Milliseconds()), command.StatusUnavailable, command.RefusalClockSkew)
+	}
+}
+
+// The write waits at a new leader that has yet to apply its predecessor's ClosePeriod.
+func TestSlowLeaderWaitsForTheTimeOfItsPredecessor(t *testing.T) {
+	t.Parallel()
+	c := startSettingsCluster(t)
+	leader := c.rebootWithClockErrors(time.Hour, 0, 0, 0, 0, 0) // it makes the logged time old
+	endMs := c.getUnixMs()
+	c.expectPage(c.submitPeriod(leader, math.MinInt64, endMs))
+	c.crash(allNodes...)
+	running := allNodes[:3]
+	c.nodes[1].clockErrorMs -= (20 * time.Minute).Milliseconds()
+	c.nodes[2].clockErrorMs -= (20 * time.Minute).Milliseconds()
+	c.restartProcess(running...)
+	for range 100 {
+		for _, id := range running {
+			c.submitByKey(id, c.buildAddToSource(1))
+		}
+		c.Advance(100 * time.Millisecond)
+	}
+	records := c.listTailRecords(c.WaitForLeader(running...), sourceShard)
+	if len(records) == 0 || records[0].TimeMs < endMs {
+		t.Fatalf("the records are %+v, expected a first one from %d", records[:min(len(records), 1)], endMs)
+	}
+}

@@ -14,6 +14,9 @@ func (s *Snapshot) IsPeriodClosed(endMs int64) bool {
 	return endMs <= max(s.closedMs, s.timeMs-MaxClockStepMs)
 }
 
+// GetTimeMs returns the time of the last entry that had one, which is not before the end of any closed period.
+func (s *Snapshot) GetTimeMs() int64 { return s.timeMs }
+
 // ApplyClosePeriod changes nothing while history is off.
 func (s *State) ApplyClosePeriod(arguments command.ClosePeriodArguments) {
 	if s.IsEnabled() {

@@ -5,6 +5,7 @@ package shard
 import (
 	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/history"
 	"bunting.example/wqkv/internal/core/kv"
 )
 
@@ -20,10 +21,24 @@ func (s *Shard) proposeHistorySetting() {
 	}
 }
 
-// readChangeTimeMs returns the leader's wall time, within the bounds that the other nodes' clocks allow.
+// maxChangeLeadMs is how far a change may be dated after the earliest time that may be right. A correction of that lead reopens no period.
+const maxChangeLeadMs = history.MaxClockStepMs / 2
+
+// readChangeTimeMs returns the leader's wall time, within the bounds that the other nodes' clocks allow. While nodes are down,
+// those can include a wrong clock. So a time falls behind the logged one, or jumps ahead of it, only as far as the bounds prove.
 func (s *Shard) readChangeTimeMs() int64 {
 	now := s.env.Host.ReadWallTime()
-	return min(max(now.OwnMs, now.EarliestMs), now.LatestMs)
+	loggedMs := s.machine.getStore().GetHistory().GetTimeMs()
+	return min(max(min(now.OwnMs, now.EarliestMs+maxChangeLeadMs), now.EarliestMs, loggedMs), now.LatestMs)
+}
+
+// canDateChange is false while readChangeTimeMs depends on the logged time, and an unapplied entry of an earlier term may have raised it.
+func (s *Shard) canDateChange() bool {
+	if s.GetAppliedIndex() >= s.replica.GetTermStartIndex() {
+		return true
+	}
+	now := s.env.Host.ReadWallTime()
+	return now.LatestMs-now.EarliestMs <= maxChangeLeadMs
 }
 
 // addChangeTime returns the entry for an encoded command, which is valid until the next call.

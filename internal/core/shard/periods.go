@@ -13,7 +13,7 @@ import (
 // hasOpenPeriod reports that listing starts a period that may have ended by its caller's clock, and that the applied
 // entries do not close. A caller whose end_time is beyond any lead of its clock asks for the changes so far.
 func (s *Shard) hasOpenPeriod(listing command.ListChangesArguments) bool {
-	if !listing.Cursor.IsZero() || listing.EndMs > s.readChangeTimeMs()+command.MaxRequestIDLead.Milliseconds() {
+	if !listing.Cursor.IsZero() || listing.EndMs > s.env.Host.ReadWallTime().LatestMs+command.MaxRequestIDLead.Milliseconds() {
 		return false
 	}
 	records := s.machine.getStore().GetHistory()
@@ -40,7 +40,7 @@ func (s *Shard) submitListChanges(admitted request, body []byte) {
 // proposeClosePeriod does nothing unless this replica leads, and no unapplied entry of its term closes the period.
 func (s *Shard) proposeClosePeriod(arguments command.ClosePeriodArguments) {
 	isProposed := s.closingPeriod.index > s.GetAppliedIndex() && s.closingPeriod.endMs >= arguments.EndMs
-	if !isProposed && s.replica.CanPropose() && s.getVersion() >= protocol.Version6 {
+	if !isProposed && s.replica.CanPropose() && s.getVersion() >= protocol.Version6 && s.canDateChange() {
 		s.closingPeriod = closingPeriod{endMs: arguments.EndMs, index: s.replica.Propose(new(arguments.BuildCommand()).AppendTo(nil))}
 	}
 }

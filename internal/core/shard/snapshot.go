@@ -23,7 +23,7 @@ func (s *Shard) isPaused() bool { return s.env.Now < s.pause.deadline }
 // canProposeChange reports whether the leader may now log an entry that would invalidate a snapshot,
 // or whose rules depend on the protocol version.
 func (s *Shard) canProposeChange() bool {
-	return s.replica.CanPropose() && !s.isPaused() && s.isVersionSettled()
+	return s.replica.CanPropose() && !s.isPaused() && s.isVersionSettled() && s.canDateChange()
 }
 
 // beginSnapshotStep returns the entry to propose for a validated Snapshot command.

@@ -1,0 +1,22 @@
+package mutation
+
+func init() {
+	const history = "core/shard/history.go"
+	mutants = append(mutants,
+		mutant{
+			name: "slow_leader_ignores_logged_time", file: history,
+			original: "now.EarliestMs, loggedMs)", replacement: "now.EarliestMs, 0*loggedMs)",
+			testPackage: "core/engine", testName: "TestSlowMinorityDatesNoChangeInClosedPeriod",
+		},
+		mutant{
+			name: "fast_leader_dates_changes_alone", file: history,
+			original: "min(now.OwnMs, now.EarliestMs+maxChangeLeadMs)", replacement: "now.OwnMs",
+			testPackage: "core/engine", testName: "TestFastMinorityClosesNoFuturePeriod",
+		},
+		mutant{
+			name: "slow_leader_dates_change_before_apply", file: "core/shard/snapshot.go",
+			original: " && s.canDateChange()", replacement: "",
+			testPackage: "core/engine", testName: "TestSlowLeaderWaitsForTheTimeOfItsPredecessor",
+		},
+	)
+}
