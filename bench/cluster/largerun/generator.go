@@ -115,6 +115,7 @@ func (g *generator) buildConfig(current *step) (config loadgen.Config, tenant in
 	config.Concurrency, config.Timeout = cmp.Or(current.Concurrency, config.Concurrency), operationTimeout
 	config.WarmUp, config.Duration = time.Duration(current.WarmUpSeconds)*time.Second, time.Duration(current.countSeconds())*time.Second
 	config.UsesTurns, config.UsesIdempotencyKeys = current.UsesTurns, current.UsesIdempotencyKeys
+	config.RecordDeltas = current.RecordsDeltas
 	if current.SendsTransfers {
 		config.Workload, config.WritePercent = loadgen.Payments, 100
 	}

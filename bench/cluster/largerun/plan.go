@@ -31,6 +31,8 @@ type step struct {
 	// UsesTurns and UsesIdempotencyKeys are the flags --turns and --idempotency-keys of `wqkv bench`.
 	UsesTurns           bool `toml:"turns"`
 	UsesIdempotencyKeys bool `toml:"idempotency_keys"`
+	// RecordsDeltas is its flag --record-deltas. It adds about a byte per key to the result of each generator.
+	RecordsDeltas bool `toml:"record_deltas"`
 	// SendsTransfers makes every write a transfer between two accounts.
 	SendsTransfers bool `toml:"transfers"`
 	// WritePercent is by default 100 with SendsTransfers, and otherwise that of `wqkv bench`.
