@@ -12,4 +12,4 @@ A builder that loses its power also leaves each fetch from it open for 10 s. The
 
 **Cost.** If the holders return at once, the file is built twice.
 
-**Tests.** `TestAnotherMemberBuildsOnceAllHoldersAreDown` and `TestFetchesFromADeadBuilderDelayNoFile`, with mutants in `mutants_tasks_test.go`.
+**Tests.** `TestAnotherMemberBuildsOnceAllHoldersAreDown`, `TestFetchesFromADeadBuilderDelayNoFile` and `TestFetchesMoveFromADeadBuilderToAnotherHolder`, with mutants in `mutants_tasks_test.go`.

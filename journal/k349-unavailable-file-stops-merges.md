@@ -31,4 +31,4 @@
 ## A damaged copy of a merged file
 
 A review found that a member whose check of a merged file failed on its own copy kept that copy as intact. It counted as a holder once the others had added the file. If too many copies were damaged, the task waited for its timeout.
-After a failed check the member now verifies the file's name. A mismatch makes it fetch the file and check again. A match means a faulty build, which it refuses as before. `TestMemberReplacesItsDamagedCopyOfAMergedFile` shows it.
+After a failed check the member now verifies the file's name. A mismatch makes it fetch the file and check again. A match means a faulty build, which it refuses as before, and now also logs and counts as a failed job. `TestMemberReplacesItsDamagedCopyOfAMergedFile` shows it.

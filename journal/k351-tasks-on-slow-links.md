@@ -23,7 +23,7 @@
 **Fix.**
 
 - Every member has a tail's records, and a build is deterministic. So a member whose fetch has run for half of the first timeout, and would need as long again, builds the file. If the name is the same, it cancels the fetch and saves its build. A merge does the same if the member has its inputs. This needs no new message, so it also works at version 5.
-- A builder likewise replaces its own fetch for an earlier task.
+- A builder likewise replaces its own fetch for an earlier task. Another member cancels such a fetch once it stops receiving, so a source with a stalled disk costs one timeout, and not 10 s.
 - From version 6 a report has the bytes that a slow fetch has received, sampled every 500 ms. The timeout restarts whenever the members' sum exceeds its maximum, so fetches that fail repeatedly cannot keep a task.
 
 The same tail became a file after 7 s.

@@ -35,7 +35,7 @@ func init() {
 			original: "s.startLocalBuild(lane, fetch)",
 		},
 		{
-			name: "fetch_from_dead_source_continues", file: "core/filesync/slow_fetch.go", testName: "TestFetchesFromADeadBuilderDelayNoFile",
+			name: "fetch_from_dead_source_continues", file: "core/filesync/slow_fetch.go", testName: "TestFetchesMoveFromADeadBuilderToAnotherHolder",
 			original: "if s.getHealth(fetch.From).Down {", replacement: "if false {",
 		},
 		{
@@ -46,6 +46,16 @@ func init() {
 			name: "simulated_slow_fetch_starts_no_build", file: "core/filesync/slow_fetch.go",
 			testPackage: "testsupport/sim", testName: "TestTailsBecomeFilesOnSlowLinks",
 			original: "s.startLocalBuild(lane, fetch)",
+		},
+		{
+			name: "stalled_fetch_of_earlier_task_continues", file: "core/filesync/slow_fetch.go", testName: "TestFetchesFromAStalledBuilderDelayAFileByOneTimeout",
+			original: "if isOfEarlierTask && ", replacement: "if false && isOfEarlierTask && ",
+		},
+		{
+			name: "drop_trusts_its_own_clock_reading", file: "core/outcome/forgetting.go",
+			testPackage: "core/outcome", testName: "TestDropWithSlowClocksCoversUndatedWrite",
+			original:    "horizonMs = max(horizonMs, nowMs)",
+			replacement: "horizonMs = max(min(horizonMs, nowMs+maxSenderClockLead.Milliseconds()), nowMs)",
 		},
 	} {
 		added.testPackage = cmp.Or(added.testPackage, "core/engine")

@@ -23,6 +23,8 @@ type archiveState struct {
 	// savedBytes and deletedCount are since the process started.
 	savedBytes   int64
 	deletedCount int
+	// jobErrors are those that a node would log.
+	jobErrors []error
 }
 
 // observedDisk adds the faults and the counters of archiveState to a node's archive.
@@ -76,6 +78,9 @@ func (n *node) runArchiveTasks() {
 			continue
 		}
 		job.Run(n.getArchiveDisk())
+		if job.Err != nil {
+			n.jobErrors = append(n.jobErrors, job.Err)
+		}
 		n.engine.CompleteArchiveJob(job)
 	}
 	for _, fetch := range fetches {

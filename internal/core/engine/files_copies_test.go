@@ -174,6 +174,9 @@ func TestMembersRefuseAMergedFileThatLacksARecord(t *testing.T) {
 	if len(c.listFiles(1)) != 4 || !c.hasFiles(1, []*archive.Descriptor{&faulty}) {
 		t.Fatalf("the catalog has %d files, expected the 4 inputs although the leader has fetched the faulty file", len(c.listFiles(1)))
 	}
+	if jobErrors := c.nodes[1].jobErrors; len(jobErrors) != 1 {
+		t.Fatalf("the leader logs %v, expected the failure of its check", jobErrors)
+	}
 	c.Advance(10 * time.Second)
 	if files := c.listFiles(1); len(files) != 1 || *files[0] != correct {
 		t.Fatalf("the catalog has %d files, expected the one of the next builder", len(files))

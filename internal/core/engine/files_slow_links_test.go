@@ -122,3 +122,26 @@ func TestFetchesFromADeadBuilderDelayNoFile(t *testing.T) {
 	c.Advance(1500 * time.Millisecond)
 	c.expectLastTail(1, 1)
 }
+
+func TestFetchesFromAStalledBuilderDelayAFileByOneTimeout(t *testing.T) {
+	c := startFileCluster(t)
+	c.stallFetches(allNodes...)
+	c.writeRecord(1)
+	builder := c.waitForBuilder()
+	for _, id := range allNodes {
+		c.nodes[id].isFetchStalled = func(fetch *filesync.Fetch) bool { return fetch.From == builder && !fetch.IsCanceled() }
+	}
+	c.Advance(3 * time.Second)
+	c.expectLastTail(1, 1)
+}
+
+func TestFetchesMoveFromADeadBuilderToAnotherHolder(t *testing.T) {
+	c, _, others := startTaskWithTwoCopies(t)
+	builder := c.nodes[1].fetches[0].From
+	for _, id := range others {
+		c.nodes[id].isFetchStalled = func(fetch *filesync.Fetch) bool { return fetch.From == builder && !fetch.IsCanceled() }
+	}
+	c.crash(builder)
+	c.Advance(1500 * time.Millisecond)
+	c.expectLastTail(1, 1)
+}

@@ -34,7 +34,7 @@ type Job struct {
 	// Finish is called by the engine, after Run. The engine then flushes Shard.
 	Finish func()
 	Shard  quorum.ShardID
-	// Err is set by the Run of a failed JobBuild, for the driver's log. The disk reports the failures of the other kinds.
+	// Err is set by the Run of a failed JobBuild, or of a JobVerify that finds a faulty build, for the driver's log. The disk reports the other failures.
 	Err error
 }
 
@@ -56,6 +56,8 @@ type Fetch struct {
 	startedAt time.Duration
 	// receivedBytes is the sum of the calls of NoteReceivedBytes.
 	receivedBytes atomic.Int64
+	// sampledBytes is its value at the last sample.
+	sampledBytes int64
 	// localContent and finishSave are nil unless the node has built the whole file during the fetch.
 	localContent []byte
 	finishSave   func(hasFailed bool)

@@ -49,7 +49,9 @@ type assignment struct {
 	isBuildStarted, hasBuildFailed bool
 	// offerIndex is that of the first offer that named file. The builder had applied no later entry.
 	offerIndex uint64
-	check      mergeCheck
+	// offeredAt is when that offer arrived.
+	offeredAt time.Duration
+	check     mergeCheck
 	// fetchedBytes is that of taskProgress. It is sampled again at sampleAt.
 	fetchedBytes uint64
 	sampleAt     time.Duration
@@ -95,6 +97,7 @@ func (s *Shard) adoptOffer(next offer) {
 		if isKnown(&nextTask.file) {
 			s.assignFile(lane, new(nextTask.file))
 			s.assignments[lane].offerIndex = cmp.Or(s.assignments[lane].offerIndex, next.index)
+			s.assignments[lane].offeredAt = cmp.Or(s.assignments[lane].offeredAt, s.getNow())
 		}
 	}
 	s.offer = next

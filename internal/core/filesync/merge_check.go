@@ -58,13 +58,18 @@ func (s *Shard) startMergeCheck(lane int) {
 	shard := s.replica.GetShard()
 	var err error
 	isCopyDamaged := false
+	var job *Job
 	run := func(disk archive.Disk) {
 		getData := func(name archive.Name) io.ReaderAt { return disk.GetData(archive.Key{Shard: shard, Name: name}) }
 		err = verifyMerged(merged, merge, hasInputs, getData)
 		// Only the name tells a damaged copy from a faulty build, of which another copy would fail in the same way.
 		isCopyDamaged = err != nil && archive.File{Descriptor: merged, Data: getData(merged.Name)}.VerifyName() != nil
+		damage, isDamage := errors.AsType[*archive.DamageError](err)
+		if err != nil && !isCopyDamaged && (!isDamage || damage.Name == merged.Name) {
+			job.Err = fmt.Errorf("check another node's merge of tails %d to %d: %w", merged.Tails.First, merged.Tails.Last, err)
+		}
 	}
-	s.startJob(JobVerify, run, func() {
+	job = s.buildJob(JobVerify, run, func() {
 		s.node.isCheckingMerge = false
 		result := checkPassed
 		switch {
@@ -82,6 +87,7 @@ func (s *Shard) startMergeCheck(lane int) {
 			s.assignments[lane].check = result
 		}
 	})
+	s.node.host.StartArchiveJob(job)
 }
 
 // verifyMerged checks that merged has the records of its descriptor, and that they are those of merge, unless that is zero.

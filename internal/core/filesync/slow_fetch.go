@@ -33,6 +33,13 @@ func (s *Shard) watchFetch(lane int) {
 	if s.node.env.ProtocolVersion >= protocol.Version6 {
 		current.fetchedBytes = max(current.fetchedBytes, uint64(receivedBytes))
 	}
+	// The source of an earlier task may have a stalled disk, while the present builder can send the file.
+	isOfEarlierTask := fetch.startedAt < current.offeredAt && fetch.From != s.offer.tasks[lane].builder
+	if isOfEarlierTask && receivedBytes == fetch.sampledBytes {
+		fetch.cancel()
+		return
+	}
+	fetch.sampledBytes = receivedBytes
 	// A fetch that has received nothing may wait for a busy node, and further builds would add to that load.
 	if current.isBuildStarted || receivedBytes == 0 {
 		return
