@@ -29,6 +29,8 @@ type logEntry struct {
 	parent     *logEntry
 	payload    []byte
 	appendedAt time.Duration
+	// uncommittedCount is the number of uncommitted entries before this one when it was appended.
+	uncommittedCount int
 	// config is in force from this entry or an ancestor.
 	config *configEntry
 	// flushedOn contains the nodes that have ever flushed the entry.
@@ -66,6 +68,7 @@ type shardOracle struct {
 	outcomeHistory
 	backupHistory
 	changeHistory
+	tailHistory
 	ledger ledgerState
 	// appendedWrites have new entries that their attemptBalance lacks yet.
 	appendedWrites []*operation
@@ -116,6 +119,7 @@ func (o *shardOracle) recordEntry(observed *process, index uint64, seen replica.
 	}
 	parent := o.findEntry(replica.Position{Term: seen.PreviousTerm, Index: index - 1})
 	added := &logEntry{position: position, parent: parent, payload: slices.Clone(seen.Payload), config: parent.config, appendedAt: c.now}
+	added.uncommittedCount = int(parent.position.Index) - len(o.committed)
 	o.entries[position] = added
 	if seen.IsConfig {
 		config, err := seen.DecodeConfig()
@@ -192,7 +196,7 @@ func (o *shardOracle) applyCommand(entry *logEntry) {
 	requireNoError("decode a committed command", request.Decode(entry.payload))
 	index := entry.position.Index
 	o.checkVersion(&request, index)
-	o.checkTailBounds(&request)
+	o.checkTailBounds(&request, entry)
 	o.store.Apply(index, entry.payload, command.HashKey(request.Key), &result)
 	entry.digest = computeDigest(o.store.OpenView())
 	if slices.Contains(archiveSteps, request.Kind) {

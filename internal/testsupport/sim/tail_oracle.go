@@ -5,12 +5,36 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 )
 
-// maxUnappliedRecordBytes covers the records of the entries that a leader admits before it sees a full tail.
-const maxUnappliedRecordBytes = 8 << 10
+const (
+	// maxUnappliedRecordBytes covers the records of the entries that a leader admits before it sees a full tail,
+	// if those are at most maxUnappliedCount.
+	maxUnappliedRecordBytes = 8 << 10
+	maxUnappliedCount       = 256
+)
+
+// tailHistory measures the outcomes of bursts. A leader judges a write by its applied tail, and after
+// an outage it can append about twice its limit on pending requests before its first commit.
+type tailHistory struct {
+	// burstBytes is at least the part of the tails of outcomes that entries beyond maxUnappliedCount have added.
+	burstBytes int64
+	// lastOutcomeBytes is the size of those tails before the last entry, which was of a burst if wasBurst.
+	lastOutcomeBytes int64
+	wasBurst         bool
+}
+
+// noteOutcomeBytes takes the size of the tails of outcomes before the application of next.
+func (h *tailHistory) noteOutcomeBytes(outcomeBytes int64, next *logEntry) {
+	if h.wasBurst {
+		h.burstBytes += max(outcomeBytes-h.lastOutcomeBytes, 0)
+	}
+	h.burstBytes = min(h.burstBytes, outcomeBytes)
+	h.lastOutcomeBytes = outcomeBytes
+	h.wasBurst = next.uncommittedCount > maxUnappliedCount
+}
 
 // checkTailBounds precedes the application of request. A frozen tail must fit a file, and
 // the tails of either series must stay within two tails with their reserves.
-func (o *shardOracle) checkTailBounds(request *command.Command) {
+func (o *shardOracle) checkTailBounds(request *command.Command, entry *logEntry) {
 	c := o.cluster
 	if c.protocolVersion != 0 { // a task from before the raise may have any size
 		return
@@ -27,10 +51,12 @@ func (o *shardOracle) checkTailBounds(request *command.Command) {
 	}
 	totalBytes[archive.OutcomeKind] = frozenBytes[archive.OutcomeKind] + o.store.GetOutcomes().GetTailBytes()
 	totalBytes[archive.HistoryKind] = o.store.GetHistory().CountDataBytes()
+	o.noteOutcomeBytes(totalBytes[archive.OutcomeKind], entry)
+	totalBytes[archive.OutcomeKind] -= o.burstBytes
 	maxTailBytes := c.options.MaxTailBytes
 	for kind := range archive.KindCount {
 		if totalBytes[kind] > 2*(2*maxTailBytes+maxUnappliedRecordBytes) {
-			failf("shard %d has %d bytes in the tails of kind %d, and MaxTailBytes is %d", o.id, totalBytes[kind], kind, maxTailBytes)
+			failf("shard %d has %d bytes in the tails of kind %d apart from bursts, and MaxTailBytes is %d", o.id, totalBytes[kind], kind, maxTailBytes)
 		}
 		if request.Kind == command.AddFile && request.GetAddFile().File.Extent == frozenExtents[kind] && frozenBytes[kind] > 2*maxTailBytes {
 			failf("shard %d makes one file of a frozen tail of %d bytes, and MaxTailBytes is %d", o.id, frozenBytes[kind], maxTailBytes)
