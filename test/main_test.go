@@ -31,6 +31,9 @@ import (
 // runtimeDirectoryVariable keeps the flush markers of all nodes out of the user's default directory.
 const runtimeDirectoryVariable = "WQKV_RUNTIME_DIR"
 
+// archiveTailSize lets the few outcomes of a test reach archive files and merges.
+const archiveTailSize = "4KiB"
+
 var binaryPath string
 
 // clusterSlots bounds the clusters that run at once, whatever the core count.
@@ -45,8 +48,8 @@ func TestMain(m *testing.M) {
 	if binaryPath, err = devcluster.BuildBinary(context.Background(), ".", directory); err != nil {
 		log.Panic(err)
 	}
-	// The tests write few outcomes, which must still reach archive files and merges. Earlier releases ignore the variable.
-	if err := os.Setenv("WQKV_ARCHIVE_TAIL_SIZE", "4KiB"); err != nil {
+	// Earlier releases ignore the variable. The nodes of a local cluster get the flag in startNodes.
+	if err := os.Setenv("WQKV_ARCHIVE_TAIL_SIZE", archiveTailSize); err != nil {
 		log.Panic(err)
 	}
 	runtimeDirectory, err := os.MkdirTemp("/dev/shm", "wqkv-test-")
@@ -116,6 +119,9 @@ func startClusterWithoutHistory(t *testing.T, serverArguments ...string) *testCl
 }
 
 func (c *testCluster) startNodes(config devcluster.Config) {
+	if config.BinaryPath == binaryPath { // an earlier release may refuse the flag
+		config.ServerArguments = append([]string{"--archive-tail-size", archiveTailSize}, config.ServerArguments...)
+	}
 	local, err := harness.StartLocal(c.t.Context(), config)
 	requireNoError(c.t, err)
 	c.Local = local
