@@ -291,6 +291,26 @@ func TestMostClocksWrong(t *testing.T) {
 	})
 }
 
+// A rebooted node beside a dead minority cannot tell whether its own clock is the wrong one (K442).
+func TestWrongClocksAfterRebootBesideDeadMinority(t *testing.T) {
+	runWithMachines(t, 0, func(f *machineFaults) {
+		var faults []func()
+		for _, offset := range []time.Duration{-11 * time.Minute, 11 * time.Minute} {
+			faults = append(faults, func() {
+				dead, others := f.splitMembers()
+				cluster.KillNodes(dead)
+				time.Sleep(8 * time.Second) // The dead nodes lose their votes.
+				f.cutPower(others[:1])
+				cluster.SetClockOffset(others[:1], offset)
+				f.requireNoError(cluster.StartNodes(others))
+				time.Sleep(20 * time.Second) // The node gets its leaderships back.
+				cluster.SetClockOffset(others[:1], 0)
+			})
+		}
+		f.verifyUnderFaults(faults)
+	})
+}
+
 // The next tests break an assumption of the guarantees, to show that these faults reach the store and that Check notices.
 
 func (f *machineFaults) requireViolation(expected Promise, inject func()) {
