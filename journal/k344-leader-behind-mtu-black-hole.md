@@ -10,6 +10,8 @@
 
 The probe consists of empty frames, which every release discards as keepalives. So it needs no format number, and works during an upgrade. Go's TLS begins a connection with small records, each in a write of its own, so that is now off.
 
+**A second fix.** A variant of the script dropped large packets only on connections to the node's port, as a faulty port mapping does. The peer connections that the node had dialed worked, so all 16 large writes still failed. The check of a node's address, in which a peer connects to it every 2 s, now has the handshake's 2 KiB of padding in both directions. A node that fails that check already gives up its leaderships.
+
 | Option | Verdict |
 |---|---|
 | Pad the takeover probe | Rejected on paper: it is sent when a node is late, so it adds load to a busy one, and it tests only the successor's link |
@@ -17,8 +19,10 @@ The probe consists of empty frames, which every release discards as keepalives. 
 | 2 KiB | It misses a jumbo link whose path has a lower limit |
 | A timer for each connection | Built first, and it passed the script. Three probes at once take 150 ms at 1.5 Mbit/s, which exceeds the time to a verdict. A node now sends at most one in 250 ms |
 
-**Cost.** 2.3 KB/s for each direction of a connection with small frames, and at most 37 KB/s for a node. A node with over 16 peers takes proportionally longer to test them all. Below about 700 kbit/s, one probe delays the heartbeats enough for a brief verdict of down. A frame costs one more comparison.
+**Cost.** 2.3 KB/s for each direction of a connection with small frames, and at most 37 KB/s for a node. A node with over 16 peers takes proportionally longer to test them all. Below about 700 kbit/s, one probe delays the heartbeats enough for a brief verdict of down. An address check has 4 KiB more. A frame costs one more comparison.
 
-**Limit.** A path that is faulty only between a client and a leader is not seen by the peers. The router must relay around it.
+**Variants.** No write failed from 15 s after the onset with limits of 4,000 and 8,900 bytes, with either direction alone, or with the fault only between the leader and one node or one proxy. The router relays around the last.
 
-**Tests.** `TestLeaderLosesItsShardsWhenItsPathBeginsToDropLargePackets`, `TestPathIsProbedUnlessLargeFramesUseIt`, `TestProbesOfManyPeersTakeTurns`.
+**Limit.** A fault only on connections to the node's port is not detected if it passes 2 KiB.
+
+**Tests.** `TestLeaderLosesItsShardsWhenItsPathBeginsToDropLargePackets`, `TestPathIsProbedUnlessLargeFramesUseIt`, `TestProbesOfManyPeersTakeTurns`, `TestAddressCheckNeedsFullSizePacketsInBothDirections`.

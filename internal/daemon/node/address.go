@@ -123,7 +123,9 @@ func (n *Node) serveDialBack(writer http.ResponseWriter, request *http.Request, 
 			result.RegisteredAddress, result.MapVersion = member.Address, clusterMap.Version
 		}
 	}
-	encoded, err := n.fetchFromPeer(ctx, caller, peerBootIDPath, maxDialBackResponseBytes)
+	// The caller's own connections can work while the path to its address, which routers use, drops full-size packets.
+	probe := transport.Request{Path: peerBootIDPath, Header: padHandshake(n.buildPeerHeader(caller))}
+	encoded, err := n.getDialer(caller.ID).Fetch(ctx, caller.Address, probe, maxDialBackResponseBytes)
 	if err == nil {
 		result.BootID, err = strconv.ParseUint(string(encoded), 10, 64)
 	}
