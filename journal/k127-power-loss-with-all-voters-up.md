@@ -59,5 +59,5 @@ The last argument fails if the rebooted member has more votes than the observed 
 At step 1 a second machine looks like a reboot. At step 2, n4 has no record of its revocation, since its disk was stalled and its marker is gone. At step 3 the three have the state of a history without step 1, in which they must serve.
 So the guesses were wrong: the wait is necessary while one old disk must cause no loss. `TestTrustedDisksBesideOneDiskThatRanElsewhereHideNoWrite` has both rows, and the attempt was its mutant. The wait stays.
 
-**Since [trust counts only within one command](k205-trusted-observed-voter.md),** step 3 no longer serves, so this counterexample is gone for the last two rows. The attempt has not been repeated.
+**Since [trust counts only within one command](k205-trusted-observed-voter.md),** step 3 no longer serves, so this counterexample is gone for the last two rows. Both are [now fixed](k127-two-faulty-voters.md).
 The first row still needs the wait, and `TestObservedOldDiskBesideDeadVoterHidesNoWrite` now catches the mutant.

@@ -58,8 +58,8 @@ func init() {
 			testPackage: "core/replica", testName: "TestRebootDoesNotPostponeCommittedRecoveryOfAnotherMember",
 		},
 		{
-			name: "observation_ignores_votes_of_replaced_processes", file: "core/quorum/voters.go",
-			original: " && t.outvotesReplacedProcesses(replies, missing)", replacement: "",
+			name: "observation_ignores_votes_of_replaced_processes", file: "core/quorum/stalled_voters.go",
+			original: " && t.blocksLaterQuorums(replies, missing, 0)", replacement: "",
 			testPackage: "core/replica", testName: "TestObservationNeedsWriteVotesBesideReplacedProcesses",
 		},
 		{

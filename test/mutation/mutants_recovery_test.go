@@ -4,7 +4,7 @@ func init() {
 	mutants = append(mutants, []mutant{
 		{
 			name: "rule_c_ignores_verification", file: "core/quorum/voters.go",
-			original: "replies.Recovering&^replies.Verified, oldDiskCount", replacement: "0, oldDiskCount",
+			original: "replies.Recovering&^replies.Verified, t.maxOldDisks", replacement: "0, t.maxOldDisks",
 			testPackage: "core/engine", testName: "TestUnverifiedDiskWaitsForVoterThatMayHaveNewerWrite",
 		},
 		{

@@ -127,7 +127,8 @@ func (e *Engine) tickWitnesses() {
 	e.witnesses.hasOnlyLostReplicas = !e.witnesses.hasRaised &&
 		!slices.ContainsFunc(e.shardList, func(s *hostedShard) bool { return s.HasData() && !s.Inspect().Lost })
 	isAccepted := e.witnesses.hasRaised && e.witnesses.isMarkerVerified
-	if !isAccepted && !slices.ContainsFunc(e.shardList, e.mayBeOutdatedOnDisk) {
+	hasVolatileReplies := e.env.VolatileBatch > e.env.FlushedBatch
+	if !isAccepted && !hasVolatileReplies && !slices.ContainsFunc(e.shardList, e.mayBeOutdatedOnDisk) {
 		e.acceptDisk()
 		e.markDiskVerified()
 	}

@@ -44,6 +44,9 @@ const (
 	Unflushed
 	// Recorded: the disk of a recovering replica has a shutdown record, from protocol version 6 on.
 	Recorded
+	// Volatile marks an unflushed reply that only a restart of its sender can undo, which then leaves the disk unverified.
+	// Only a replica that is known to be current sets it, and only other ones set Unobservable, so the two share a bit.
+	Volatile = Unobservable
 )
 
 // Replies is the evidence of one round.
@@ -53,6 +56,10 @@ type Replies struct {
 	Silent Set
 	// Observed members have not accepted, but have shown that they know of nothing that the coordinator lacks.
 	Observed Set
+	// Volatile members have not flushed, but have accepted in memory.
+	Volatile Set
+	// HasScopedTrust is true if no node runs a release in which a trust command verifies a disk.
+	HasScopedTrust bool
 	// Trusted members replied from the incarnation that received the same trust command as the coordinator.
 	Trusted Set
 	// Recorded members have a shutdown record. Records is nil if the coordinator knows none of those.
@@ -185,21 +192,11 @@ func (t *indexedTable) hasQuorum(kind Kind, replies Replies) bool {
 	if t.sumVotes(counted&replies.Trusted) >= threshold {
 		return true
 	}
-	oldDiskCount := t.maxOldDisks
-	if missing&^replies.Observed == 0 && t.outvotesReplacedProcesses(replies, missing) {
-		oldDiskCount = 1 // every voter has replied, as under rule B, but not durably
+	if t.sumVotes(counted) < threshold {
+		return false
 	}
-	return t.sumVotes(counted) >= threshold &&
-		t.toleratesOldDisks(kind, missing|replies.Lost, replies.Recovering&^replies.Verified, oldDiskCount)
-}
-
-// outvotesReplacedProcesses reports that the observed members can form no quorum with the processes that a minority
-// of the accepting ones may have replaced. Observed members stay unverified, but that stops such a quorum under rule C
-// only if they and the members outside it have W votes.
-func (t *indexedTable) outvotesReplacedProcesses(replies Replies, observed Set) bool {
-	replacements := replies.Accepted & (replies.Lost | replies.Recovering&^replies.Verified)
-	remainingVotes := t.sumVotes(replies.Accepted) - t.sumLargestVotes(replacements, t.maxOldDisks)
-	return remainingVotes+t.sumLargestVotes(observed, t.maxOldDisks) >= t.thresholds[Write]
+	return t.toleratesOldDisks(kind, missing|replies.Lost, replies.Recovering&^replies.Verified, t.maxOldDisks) ||
+		kind == Write && t.hasQuorumBesideStalledVoters(replies, missing)
 }
 
 // toleratesOldDisks reports that the absent members and oldDiskCount unverified ones are no quorum that conflicts with kind.

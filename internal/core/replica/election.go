@@ -296,7 +296,7 @@ func (r *Replica) handleVoteReply(from quorum.NodeID, reply *Message) {
 }
 
 func (r *Replica) countVotes() {
-	r.addShutdownRecords(&r.election.ballot.replies, getVoteBootID)
+	r.completeReplies(&r.election.ballot.replies, getVoteBootID)
 	switch {
 	case r.maySkipLatePreVotes():
 		change, mustWait := r.planRequestedChange()

@@ -83,6 +83,8 @@ type Env struct {
 	// Batch collects the records of the batch with sequence OpenBatch.
 	Batch                   []byte
 	OpenBatch, FlushedBatch uint64
+	// VolatileBatch is the last batch that a volatile reply has depended on. The flush marker verifies nothing until it is flushed.
+	VolatileBatch uint64
 	// BatchUrgent is set when a client or an election waits for the open batch.
 	BatchUrgent      bool
 	acknowledgements acknowledgementQueues

@@ -51,6 +51,7 @@ func (r *Replica) canEverCommit(receivers quorum.Set) bool {
 	replies := r.predictReplies(receivers)
 	if r.env.RecoveryTimeout > 0 {
 		replies.Silent, replies.Observed = ^receivers, r.members.collectObserved()
+		replies.Volatile = r.members.collectVolatile(r.log.commitIndex + 1)
 	}
 	return r.members.voters.HasQuorum(quorum.Write, replies)
 }
@@ -63,7 +64,7 @@ func (r *Replica) predictReplies(receivers quorum.Set) (replies quorum.Replies) 
 			replies.Add(index, r.getLatestFlags(index)&^quorum.Waiting)
 		}
 	}
-	r.addShutdownRecords(&replies, getLastBootID)
+	r.completeReplies(&replies, getLastBootID)
 	return replies
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
@@ -67,6 +68,14 @@ func (m *membership) findPeer(node quorum.NodeID) *peer {
 	return nil
 }
 
+// completeReplies adds what the flags do not carry. getBootID selects the boot ID of a member's reply.
+func (r *Replica) completeReplies(replies *quorum.Replies, getBootID func(*peer) uint64) {
+	replies.HasScopedTrust = r.env.ProtocolVersion >= protocol.Version5
+	if replies.Recorded != 0 {
+		r.addShutdownRecords(replies, getBootID)
+	}
+}
+
 func (r *Replica) collectAcknowledgements(index uint64) quorum.Replies {
 	replies := quorum.Replies{Trusted: r.collectTrusted(getAcknowledgedBootID)}
 	for memberIndex := range r.members.peers {
@@ -80,6 +89,9 @@ func (r *Replica) collectAcknowledgements(index uint64) quorum.Replies {
 			replies.Silent = replies.Silent.With(memberIndex)
 		}
 	}
-	r.addShutdownRecords(&replies, getAcknowledgedBootID)
+	if replies.Silent != 0 {
+		replies.Volatile = r.members.collectVolatile(index)
+	}
+	r.completeReplies(&replies, getAcknowledgedBootID)
 	return replies
 }

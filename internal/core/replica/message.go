@@ -46,7 +46,7 @@ const (
 	Probe
 	// RecoveryQuery has the sender's Position, and is Urgent if the sender needs a quorum; see recovery_query.go.
 	// With IsAwaited, that quorum needs to observe the receiver. RPCID is the sender's TrustID.
-	// From version 6, Payload may be the sender's shutdown record, with BootID and LineageID. The kinds from here on are extensions.
+	// From version 6, Accepted asks for volatile replies, and Payload may be the sender's shutdown record, with BootID and LineageID. The kinds from here on are extensions.
 	RecoveryQuery
 	// RecoveryReply has a later Position that is committed, with IsRelayed if the sender lacks it too, or a Payload like PreVoteReply.
 	RecoveryReply

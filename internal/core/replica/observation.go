@@ -24,6 +24,7 @@ func canBeObserved(flags quorum.Flags) bool {
 func (r *Replica) sendUnflushedCopy(to quorum.NodeID, reply Message) {
 	if to != r.env.Self && (r.repliesBeforeFlush() || r.isQuorumLate() && !canBeObserved(reply.Flags) && r.env.isFlushSlow()) {
 		reply.Flags |= quorum.Unflushed
+		r.markVolatile(&reply)
 		r.transmit(to, &reply)
 	}
 }
@@ -51,7 +52,9 @@ func (r *Replica) revokeVerification() {
 }
 
 // findVotersToObserve returns the members that answer and cannot flush, if a write quorum without their flushes needs to observe them.
-func (r *Replica) findVotersToObserve() (overdue quorum.Set) {
+// If that would not suffice, it returns those whose volatile replies would.
+func (r *Replica) findVotersToObserve() (observed, volatile quorum.Set) {
+	var overdue quorum.Set
 	faulty := r.getPolicy().Overdue | r.getPolicy().Down // a failed disk makes its node Down
 	for index := range r.members.peers {
 		if repliedAt := r.members.peers[index].silence.unflushedReplyAt; faulty.Has(index) && repliedAt != 0 && r.env.Now-repliedAt < RoundTimeout {
@@ -62,9 +65,13 @@ func (r *Replica) findVotersToObserve() (overdue quorum.Set) {
 	replies.Silent = faulty
 	isBlocked := !r.members.voters.HasQuorum(quorum.Write, replies)
 	if replies.Observed = overdue; isBlocked && r.members.voters.HasQuorum(quorum.Write, replies) {
-		return overdue
+		return overdue, 0
 	}
-	return 0
+	replies.Volatile = r.selectKnownCurrent(overdue)
+	if isBlocked && r.members.voters.HasQuorum(quorum.Write, replies) {
+		return 0, replies.Volatile
+	}
+	return 0, 0
 }
 
 // receiveAfterDiskFailure stores nothing, and sends only unflushed replies.
@@ -93,9 +100,13 @@ func (r *Replica) handleUnflushedReply(from quorum.NodeID, reply *Message) {
 	case index < 0 || reply.Term != r.state.Term || reply.RPCID > r.env.LastRPCID:
 	case reply.Kind == AppendReply:
 		r.observeMember(&r.members.peers[index], reply)
+		r.noteVolatileAcknowledgement(&r.members.peers[index], reply)
 	case reply.Accepted && r.isReplyToBallot(reply):
 		if ballot.replies.Silent = ballot.replies.Silent.With(index); canBeObserved(reply.Flags) {
 			ballot.replies.Observed = ballot.replies.Observed.With(index)
+		}
+		if isVolatile(r.qualifyFlags(buildReadReply(from, reply))) {
+			ballot.replies.Volatile = ballot.replies.Volatile.With(index)
 		}
 		r.countVotes()
 	default:

@@ -40,6 +40,9 @@ type progress struct {
 	// repliedAt is the time of the last reply to an append, or of the delivery of a state copy.
 	repliedAt time.Duration
 
+	// volatileIndex is in the member's memory; see volatile_reply.go.
+	volatileIndex uint64
+
 	// bootID is the incarnation that matchIndex refers to, and recoveryEntry ends its recovery.
 	bootID, recoveryEntry uint64
 	// Replies to requests up to staleRPCID may come from an earlier incarnation, and
@@ -97,6 +100,7 @@ func (r *Replica) resetIncarnation(member *peer, reply *Message) {
 	r.forgetObservations()
 	member.bootID, member.recoveryEntry = reply.BootID, 0
 	member.matchIndex, member.acknowledgedCommit = 0, 0
+	member.volatileIndex = 0
 	member.becomeUnconfirmed()
 	member.firstIndex = member.nextIndex - 1
 	if reply.Flags&quorum.Recovering != 0 {

@@ -112,7 +112,7 @@ func (r *Replica) collectPositions(round *readRound, limit Position) quorum.Repl
 			replies.Add(index, r.qualifyFlags(reply))
 		}
 	}
-	r.addShutdownRecords(&replies, round.findBootID)
+	r.completeReplies(&replies, round.findBootID)
 	return replies
 }
 

@@ -20,6 +20,8 @@ type recoveryQueries struct {
 	sendAt time.Duration
 	// lateUntil follows the last query of a member that needs a quorum.
 	lateUntil time.Duration
+	// volatileUntil follows the last such query that asked for volatile replies.
+	volatileUntil time.Duration
 	// committed is the latest position that a peer has reported. The log has ended before it since behindSince.
 	committed   Position
 	behindSince time.Duration
@@ -65,7 +67,7 @@ func (r *Replica) tickRecoveryQueries() {
 }
 
 func (r *Replica) sendRecoveryQueries(needsQuorum bool) {
-	awaited := r.findVotersToObserve()
+	awaited, volatile := r.findVotersToObserve()
 	for index := range r.members.peers {
 		member := &r.members.peers[index]
 		if index == r.members.selfIndex {
@@ -76,7 +78,7 @@ func (r *Replica) sendRecoveryQueries(needsQuorum bool) {
 			member.silence.noteRequest(r.env, quorum.Write)
 		}
 		query := Message{
-			Kind: RecoveryQuery, Urgent: needsQuorum, IsAwaited: needsQuorum && awaited.Has(index),
+			Kind: RecoveryQuery, Urgent: needsQuorum, IsAwaited: needsQuorum && awaited.Has(index), Accepted: needsQuorum && volatile.Has(index),
 			RPCID: uint64(r.recovery.trust.id), Position: r.log.last,
 		}
 		r.attachShutdown(&query)
@@ -90,6 +92,9 @@ func (r *Replica) isQuorumLate() bool { return r.env.Now < r.queries.lateUntil }
 func (r *Replica) handleRecoveryQuery(from quorum.NodeID, query *Message) {
 	if query.Urgent {
 		r.queries.lateUntil = r.env.Now + max(RoundTimeout, r.env.getMaxQueryInterval())
+	}
+	if query.Accepted {
+		r.queries.volatileUntil = r.queries.lateUntil
 	}
 	if query.IsAwaited && r.isFlushOverdue() && !canBeObserved(r.getFlags()) && r.getFlags()&quorum.Recorded == 0 {
 		r.revokeVerification()

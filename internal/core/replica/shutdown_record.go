@@ -142,11 +142,8 @@ func (r *Replica) noteReportedShutdown(from quorum.NodeID, query *Message) {
 	}
 }
 
-// addShutdownRecords describes the records of the recorded members. getBootID selects the boot ID of a member's reply.
+// addShutdownRecords describes the records of the recorded members.
 func (r *Replica) addShutdownRecords(replies *quorum.Replies, getBootID func(*peer) uint64) {
-	if replies.Recorded == 0 {
-		return
-	}
 	records := &quorum.ShutdownRecords{}
 	replies.Records = records
 	for index := range r.members.peers {

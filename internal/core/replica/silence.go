@@ -110,7 +110,7 @@ func (r *Replica) ListAwaitedVoters(kind quorum.Kind) (awaited []quorum.NodeID) 
 			replies.Silent, awaited = replies.Silent.With(index), append(awaited, member.node)
 		}
 	}
-	r.addShutdownRecords(&replies, getLastBootID)
+	r.completeReplies(&replies, getLastBootID)
 	isBlocked := !r.members.voters.HasQuorum(kind, replies) || r.awaitsCommittedEntry()
 	replies.Trusted, replies.Recorded = replies.Accepted, 0
 	if isBlocked && r.members.voters.HasQuorum(kind, replies) {

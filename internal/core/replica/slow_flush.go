@@ -18,7 +18,7 @@ func (r *Replica) getSilentFlushLatency() time.Duration {
 	for index := range r.members.peers {
 		latest.Add(index, r.getLatestFlags(index))
 	}
-	r.addShutdownRecords(&latest, getLastBootID)
+	r.completeReplies(&latest, getLastBootID)
 	// A member that is Waiting may not have replied since its restart, and is presumed to be verified.
 	latest.Verified, latest.Waiting = latest.Verified|latest.Waiting, 0
 	for _, latency := range [...]time.Duration{slowFlushLatency, RoundTimeout} {
@@ -48,5 +48,6 @@ func (r *Replica) hasQuorumWithoutSlowFlushes(replies quorum.Replies, latency ti
 		}
 	}
 	replies.Accepted &^= replies.Silent
+	replies.Volatile = r.selectKnownCurrent(replies.Observed)
 	return r.members.voters.HasQuorum(quorum.Write, replies)
 }

@@ -50,6 +50,8 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 			configureTrust(&s)
 		} else if isPlannedRebootSeed(seed) {
 			configurePlannedReboots(&s)
+		} else if isTwoFaultyVotersSeed(seed) {
+			configureTwoFaultyVoters(&s)
 		} else if isOnsetSeed(seed) {
 			c.configureOnset(&s)
 		} else if isLedgerSeed(seed) {
