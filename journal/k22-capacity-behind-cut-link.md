@@ -31,10 +31,26 @@ n1 receives the same frames whether n3 has room and reaches n4 and n5, or not. I
 
 No topology lost its capacity. Those that still refuse were not checked for a leader with capacity; many are full.
 
-**What remains.** A leader keeps the shard if only limited or slow members link it to every better one. With six replicas, and n1 linked only to two limited nodes, its 9 or 10 of 32 shards refused writes in 3 of 3 runs:
-`test/knownissues/writes_refused_behind_limited_nodes.py`. Letting a limited member pass the shard on was tried, and left that result as it was; I did not find out why. A better leader three links away was not tested.
+**Only limited or slow members link the leader to a better one.** With six replicas, and n1 linked only to two limited nodes, its 9 or 10 of 32 shards refused writes in 3 of 3 runs.
+A first attempt let a limited member pass the shard on, and changed nothing. A limited leader hands over to the member with the highest priority, and n1 is the preferred leader.
+
+Now a faulty member is the last choice of a relay, and a limited or slow leader chooses among the successors with the most capacity. A member that the leader does not hear is also assumed to reach those that no peer reaches.
+The other design was a leader that abdicates. It was not built: it interrupts the reads of a shard that is really full, and nothing selects the winner of the election.
+
+320 simulated topologies had 6 or 7 replicas, a leader cut off from three, a quarter of the other links cut, and limited or slow members. In 222, some member reached enough members with room.
+
+| After 30 s, for one minute | Before | After |
+|---|---|---|
+| Of the 222, refuse writes | 88 | 12 |
+| Of all, have elections | 7 | 23, at most 12 each |
+
+The first version had 71 and 108 elections in two of them. A limited relay returned the shard within 20 ms, so the planner never saw the end of its term, and counted the backoff from an earlier one.
+And the handover that spreads the leaders of full shards went again and again to a member whose election failed. Both now have the backoff, counted from the last such handover.
+
+**What remains.** Those 12 have further cut links beside the leader's three, and 8 of them slow members too. Only one was traced: a slow relay hands back before it has returned the votes of the members with room.
+A handover also cannot pass a member that reaches no write quorum itself.
 
 **A wrong diagnosis.** The first script for this remainder showed something else. Its shards had W = 4 and were led by n3 to n5, which reached three nodes with room.
 Only the limited n6 and n7 reached four, and a leader stores every write, so the refusal was right. The 2 of 16 shards that did accept writes were [K174](k174-limited-leader-without-successor.md).
 
-**Cost.** A full shard behind several cut links can have 8 elections per minute instead of none.
+**Cost.** A full shard behind several cut links can have 8 to 12 elections per minute instead of none. `TestLeaderWithoutCapacityHandsOverThroughLimitedMember` bounds them.

@@ -24,3 +24,16 @@ func init() {
 		mutants = append(mutants, added)
 	}
 }
+
+func init() {
+	const testName = "TestLeaderWithoutCapacityHandsOverThroughLimitedMember"
+	mutants = append(mutants,
+		mutant{
+			name: "limited_leader_returns_shard_to_preferred_leader", file: "core/planner/shard_policy.go", testPackage: "testsupport/sim", testName: testName,
+			original: "computed.Eligible = p.selectMembersWithMostRoom(inputs, &computed)",
+		},
+		mutant{
+			name: "capacity_backoff_counts_from_an_earlier_term", file: "core/planner/capacity.go", testPackage: "testsupport/sim", testName: testName,
+			original: "max(s.state.leadingSince, s.history.capacityHandoverAt)", replacement: "s.state.leadingSince",
+		})
+}

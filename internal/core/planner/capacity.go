@@ -4,10 +4,12 @@ package planner
 // another member may reach one, which the links that the peers report show.
 
 import (
+	"math/bits"
 	"time"
 
 	"bunting.example/wqkv/internal/core/health"
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/shardpolicy"
 )
 
 // capacityBackoff delays a handover for capacity that follows another, and doubles with each. A leader does not
@@ -27,9 +29,11 @@ const (
 // predictCapacity returns the level that the shard may have under leader.
 func (s *shardPlan) predictCapacity(leader quorum.NodeID) capacityLevel {
 	votes, memberCount := 0, 0
+	// A leader that this node does not hear may reach members that none of this node's peers does.
+	isUnheard := s.monitor.GetVerdict(leader).State == health.Down
 	for index := range s.members {
 		m := &s.members[index]
-		if !s.view.Policy.Limited.Has(index) && !s.monitor.IsLost(m.id) && (m.id == leader || s.monitor.MayBeLinked(leader, m.id)) {
+		if !s.view.Policy.Limited.Has(index) && (isUnheard || !s.monitor.IsLost(m.id)) && (m.id == leader || s.monitor.MayBeLinked(leader, m.id)) {
 			votes, memberCount = votes+m.votes, memberCount+1
 		}
 	}
@@ -40,6 +44,43 @@ func (s *shardPlan) predictCapacity(leader quorum.NodeID) capacityLevel {
 		return capacityAfterReweight
 	}
 	return capacityNone
+}
+
+// predictBestCapacity returns the highest level of a healthy voter that may be elected.
+func (s *shardPlan) predictBestCapacity() (best capacityLevel) {
+	for index := range s.members {
+		m := &s.members[index]
+		if m.id != s.self && m.votes > 0 && m.verdict.State == health.Healthy && m.isActive() && s.mayBeElected(m) {
+			best = max(best, s.predictCapacity(m.id))
+		}
+	}
+	return best
+}
+
+// selectMembersWithMostRoom narrows the successors of a limited leader. It would otherwise return the shard to a preferred
+// leader that has given it up for lack of capacity.
+func (p *Planner) selectMembersWithMostRoom(inputs *shardpolicy.Inputs, policy *shardpolicy.Policy) quorum.Set {
+	selected := policy.Eligible
+	bestScore := 0
+	for index, candidate := range inputs.Voters.Nodes {
+		if !(policy.Eligible &^ policy.Down &^ inputs.Recovering).Has(index) {
+			continue
+		}
+		// Without a write quorum, the next leader has to return the votes of the members that it reaches.
+		withRoom := p.findLinkedMembers(inputs, candidate) &^ policy.Limited
+		score := bits.OnesCount(uint(withRoom))
+		if inputs.Voters.ReachesThreshold(quorum.Write, withRoom) {
+			score = quorum.MaxMembers + 1
+		}
+		if score > bestScore {
+			selected = 0
+			bestScore = score
+		}
+		if score == bestScore {
+			selected = selected.With(index)
+		}
+	}
+	return selected
 }
 
 // wouldHandOverForCapacity reports that target would have less capacity than this leader, or not know that the shard is full.
@@ -76,14 +117,26 @@ func (s *shardPlan) planCapacityHandover() Action {
 		target = s.selectLeader(func(m *member) bool { return isCandidate(m) && s.reachesBetterLeader(m, own) })
 	}
 	if target == nil {
+		// A faulty member passes the shard on at once, and prefers a successor with capacity.
+		target = s.selectLeader(func(m *member) bool {
+			return m.id != s.self && m.ready && m.votes > 0 && m.verdict.State != health.Down && s.reachesBetterLeader(m, own)
+		})
+	}
+	if target == nil || !s.admitCapacityHandover(target) {
 		return Action{}
 	}
+	return s.buildHandover(target, triggerPolicy, target.getName()+reason)
+}
+
+// admitCapacityHandover applies capacityBackoff. A shard can return so soon that leadingSince is still that of the last term.
+func (s *shardPlan) admitCapacityHandover(target *member) bool {
 	s.scheduleRetry()
 	backoff := s.history.leadership.ComputeBackoff(capacityBackoff, s.now) - capacityBackoff
-	if s.now < s.state.handoverAfter || s.suppressUntil(changeLeadership, target.id, s.state.leadingSince+backoff) {
-		return Action{}
+	if s.now < s.state.handoverAfter || s.suppressUntil(changeLeadership, target.id, max(s.state.leadingSince, s.history.capacityHandoverAt)+backoff) {
+		return false
 	}
 	s.history.leadership.AddPenalty(s.now)
+	s.history.capacityHandoverAt = s.now
 	s.histories[s.view.ID] = s.history
-	return s.buildHandover(target, triggerPolicy, target.getName()+reason)
+	return true
 }

@@ -19,6 +19,8 @@ import (
 type changeHistory struct {
 	// table counts a replacement once, when a member leaves. leadership counts this node's handovers to a leader that it replaced.
 	table, leadership damping.Damper
+	// capacityHandoverAt is the time of this node's last handover that admitCapacityHandover has admitted.
+	capacityHandoverAt time.Duration
 	// replaced lists the intended members that left for a fault. Any other missing member joins by an operator's move.
 	replaced []quorum.NodeID
 	// assigned lists the members that changes of the map have added, the last at assignedAt.

@@ -38,12 +38,18 @@ func (s *shardPlan) planHandover(cause trigger, reason string) Action {
 	if s.scheduleRetry(); s.now < s.state.handoverAfter {
 		return Action{}
 	}
+	// A successor with less capacity than another would refuse writes, and hand the shard back.
+	keepsCapacity := func(m *member) bool {
+		return s.view.Policy.Limited == 0 || s.predictCapacity(m.id) >= s.predictBestCapacity()
+	}
 	for _, isSuitable := range []func(*member) bool{
 		func(m *member) bool { return m.class == classHealthy && m.intended && s.acceptsLoad(m) },
 		func(m *member) bool { return s.isFitForLoad(m) && m.intended },
 		func(m *member) bool { return m.verdict.State == health.Healthy && m.isActive() },
 	} {
-		if target := s.selectLeader(func(m *member) bool { return m.id != s.self && m.ready && m.votes > 0 && isSuitable(m) }); target != nil {
+		if target := s.selectLeader(func(m *member) bool {
+			return m.id != s.self && m.ready && m.votes > 0 && isSuitable(m) && keepsCapacity(m)
+		}); target != nil {
 			return s.buildHandover(target, cause, reason)
 		}
 	}
@@ -77,7 +83,8 @@ func (s *shardPlan) planFullShardHandover() Action {
 		return Action{}
 	}
 	target := s.selectLeader(func(m *member) bool { return m.ready && m.votes > 0 && m.isActive() && !m.isSuspect() })
-	if !s.admitHandover(target, optional) {
+	// Behind cut links the target's election can fail each time.
+	if !s.admitHandover(target, optional) || s.view.Policy.Down != 0 && !s.admitCapacityHandover(target) {
 		return Action{}
 	}
 	return s.buildHandover(target, triggerPolicy, "the shard is full, so limited nodes lead too")

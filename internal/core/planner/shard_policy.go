@@ -44,6 +44,9 @@ func (p *Planner) ComputeShardPolicy(inputs *shardpolicy.Inputs) shardpolicy.Pol
 		computed.Eligible &= p.findElectableMembers(inputs)
 	}
 	classifyMembers(inputs, &computed)
+	if inputs.OwnHealth.Limited && !inputs.OwnHealth.ShuttingDown && computed.HasCapacity {
+		computed.Eligible = p.selectMembersWithMostRoom(inputs, &computed)
+	}
 	if inputs.OwnHealth.Limited && computed.Eligible&^computed.Down == 0 {
 		// A leader stores every write, and this one has no successor.
 		computed.HasCapacity = false

@@ -57,3 +57,52 @@ func TestLeaderWithoutCapacityHandsOverThroughRelay(t *testing.T) {
 		})
 	}
 }
+
+// Of six members, the first leads and reaches only the last two, which become limited.
+func TestLeaderWithoutCapacityHandsOverThroughLimitedMember(t *testing.T) {
+	for name, test := range map[string]struct {
+		furtherCuts      [][2]int
+		expectsCapacity  bool
+		maxElectionCount int
+	}{
+		"three members have room":                   {nil, true, 0},
+		"only the other two reach one of the three": {[][2]int{{3, 4}, {3, 5}}, true, 0},
+		// The two leaders hand over once per 15 s.
+		"the three do not reach each other": {[][2]int{{1, 2}, {1, 3}, {2, 3}}, false, 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(3) {
+				c := newCluster(seed, nil)
+				if err := c.catchViolation(func() {
+					c.start(buildProductionScenario(6, 6, 1))
+					shard := c.shards[1]
+					c.waitForStableTable(shard, 0)
+					c.runFor(2 * time.Second)
+					first := c.findLeader(shard).node
+					members := append([]*node{first}, slices.DeleteFunc(c.drawMembers(shard), func(n *node) bool { return n == first })...)
+					for _, cut := range append([][2]int{{0, 1}, {0, 2}, {0, 3}}, test.furtherCuts...) {
+						c.changeBlockCounts(members[cut[0]].bit, members[cut[1]].bit, 1)
+						c.changeBlockCounts(members[cut[1]].bit, members[cut[0]].bit, 1)
+					}
+					c.runFor(8 * time.Second)
+					for _, limited := range members[4:] {
+						p := limited.process
+						p.post(func() { p.engine.SetResourceLimit("simulated disk limit") })
+					}
+					c.runFor(30 * time.Second)
+					leader := c.findLeader(shard)
+					if test.expectsCapacity && !leader.engine.InspectReplica(shard.id).HasCapacity() {
+						failf("%s leads without capacity under %s", leader.name, c.describeConfig(&shard.getLastCommitted().config.Config))
+					}
+					termCount := len(shard.leaders)
+					c.runFor(time.Minute)
+					if len(shard.leaders)-termCount > test.maxElectionCount {
+						failf("%d elections in a minute, expected at most %d", len(shard.leaders)-termCount, test.maxElectionCount)
+					}
+				}); err != nil {
+					t.Fatalf("seed %d: %v", seed, err)
+				}
+			}
+		})
+	}
+}
