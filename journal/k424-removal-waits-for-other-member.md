@@ -22,5 +22,6 @@ The leader reports which former members it still needs, and a removal waits only
 **Cost.** One byte per shard and one per earlier member in the map, after the first change of placement.
 
 **What remains.** A change that began below version 6 has no co-members, and waits as before. So does the removal of a former substitute that still has files.
+If a member dies before a shard's move and no other node can take its place, the planner drops the dead member and keeps the leaving one, since the shard would otherwise have one working replica less. The command names the dead node, and ends once that is started or replaced.
 
 **Tests.** `TestFormerMemberWaitsOnlyForItsSuccessor` with a mutant, `TestCoMembersExcludeEveryLaterMember` and `TestRemovalWaitsForEveryUncertainShard`.
