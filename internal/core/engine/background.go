@@ -26,9 +26,12 @@ func (e *Engine) TryChargeExport(cpuTime time.Duration) (delay time.Duration) {
 	return delay
 }
 
-// noteRequestKind omits the requests that background work itself causes. A router searches with a Scan.
+// noteRequestKind omits the requests that background work itself causes, and the rows of an import, whose latency
+// matters to nobody. A router searches with a Scan.
 func (e *Engine) noteRequestKind(kind command.Kind) {
-	if kind != command.ReadFeed && kind != command.ListAppliedIndexes && kind != command.ListChanges && kind != command.Scan {
+	switch kind {
+	case command.ReadFeed, command.ListAppliedIndexes, command.ListChanges, command.Scan, command.Snapshot, command.Import:
+	default:
 		e.env.Budget.NoteForegroundWork(e.now.Monotonic)
 	}
 }

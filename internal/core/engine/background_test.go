@@ -172,3 +172,36 @@ func TestIdleNodeHasTheIdleBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyWritesOfKeysEndTheIdleBudget(t *testing.T) {
+	t.Parallel()
+	const sampleInterval = 50 * time.Millisecond
+	c := startCluster(t)
+	c.Advance(3 * time.Second)
+	expectBudgets := func(isIdle bool, submit func()) {
+		t.Helper()
+		for range 40 {
+			submit()
+			c.Advance(sampleInterval)
+			for _, id := range allNodes {
+				c.nodes[id].engine.AddLoopSample(admission.LoopSample{Duration: sampleInterval, WaitTime: sampleInterval / 10, ThreadCount: 1})
+			}
+		}
+		for _, id := range allNodes {
+			cores := c.nodes[id].engine.GetBackgroundCores()
+			if cores >= 1 != isIdle {
+				t.Fatalf("node %d has a budget of %.2f cores, expected at least 1 only if isIdle, which is %v", id, cores, isIdle)
+			}
+		}
+	}
+	commitIndex := c.getStatus(1).CommitIndex
+	snapshotNumber := uint64(0)
+	expectBudgets(true, func() {
+		snapshotNumber++
+		c.WaitForResult(c.Submit(1, command.SnapshotRequest{Step: command.SnapshotSavepoint, Number: snapshotNumber, LeaseID: snapshotNumber}.BuildCommand()))
+	})
+	if c.getStatus(1).CommitIndex < commitIndex+snapshotNumber {
+		t.Fatalf("the commit index is %d, expected an entry for each snapshot after %d", c.getStatus(1).CommitIndex, commitIndex)
+	}
+	expectBudgets(false, func() { c.Put(1, "foreground") })
+}

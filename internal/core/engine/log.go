@@ -115,9 +115,6 @@ func (e *Engine) writeBatch(ticked bool) {
 	e.openBatch(sequence + 1)
 	e.log.writtenAt = e.now.Monotonic
 	e.monitor.NoteFlushStart(e.now.Monotonic)
-	if len(batch) > batchPrefixBytes { // an idle node flushes empty batches to measure its disk
-		e.env.Budget.NoteForegroundWork(e.now.Monotonic)
-	}
 	e.host.WriteBatch(sequence, e.log.inFlight)
 }
 

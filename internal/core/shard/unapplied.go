@@ -54,6 +54,10 @@ func (s *Shard) indexEntries(index uint64) uint64 {
 				return next - 1
 			}
 			keyHash = command.HashKey(decoded.Key)
+			// An idle shard logs entries too, for its clock, its files and its snapshots. Those have no key.
+			if len(decoded.Key) > 0 && decoded.Kind != command.Import {
+				s.env.Budget.NoteForegroundWork(s.env.Now)
+			}
 		}
 		u.hashes = append(u.hashes, keyHash)
 	}
