@@ -43,6 +43,8 @@ type updateCall struct {
 	pendingID  RequestID // the unresolved write that contains this call's change, if any
 	entry      Entry
 	err        error
+	// functionDuration is that of the last run of update. Only the merger uses it.
+	functionDuration time.Duration
 }
 
 // updatePanic is the error of a function that panicked. Like any other, it counts only once the function's argument is confirmed.
@@ -63,7 +65,8 @@ func (p updatePanic) Error() string { return fmt.Sprint("the update function pan
 // unresolved: pass the Request of the [Error] to [Client.Resolve], and
 // repeat the Update only if the outcome is rejected or canceled. With any other
 // error the change is never applied. A call that waits behind others for too long
-// gets ErrResourceExhausted.
+// gets ErrResourceExhausted. So does one whose function takes over 900 ms while
+// others keep changing the key, with the Reason "update_too_slow".
 func (c *Client) Update(ctx context.Context, key string, update UpdateFunc) (Entry, error) {
 	return c.UpdateWithMetadata(ctx, key, "", update)
 }

@@ -233,7 +233,9 @@ func (m *updateMerger) evaluateBatch(id RequestID) (value []byte, hasChange bool
 				}
 			}()
 			var next []byte
+			startTime := time.Now()
 			next, call.err = call.update(bytes.Clone(value), found)
+			call.functionDuration = time.Since(startTime)
 			hasReturned = true
 			if call.err == nil && len(next) > MaxValueBytes {
 				call.err = &Error{Class: ErrInvalidArgument, Message: fmt.Sprintf("value has %d bytes; the limit is %d", len(next), MaxValueBytes)}
@@ -308,6 +310,7 @@ func (m *updateMerger) handleOutcome(result WriteResult) {
 	m.evaluationHalvingCount = min(m.evaluationHalvingCount+1, maxEvaluationHalvings)
 	m.base, m.isRejectionBase = Entry{Found: result.Version != 0, Value: result.Value, Version: result.Version}, true
 	m.clearPending()
+	m.refuseStarvedCalls()
 }
 
 // handleFailure ends the calls that failure concerns: after a timeout those that

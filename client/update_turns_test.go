@@ -1,10 +1,13 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"runtime"
+	"strconv"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"bunting.example/wqkv/client"
 	"bunting.example/wqkv/internal/core/command"
@@ -76,4 +79,43 @@ func TestUpdateFunctionThatEndsItsGoroutineBlocksNoOtherCall(t *testing.T) {
 	}), client.ErrInvalidArgument)
 	expectError(t, <-startUpdate(t.Context(), c, increment), nil)
 	expectValue(t, c, "1")
+}
+
+// The function's first run outlasts a turn, and another writer changes the key during it.
+func TestSlowUpdateFailsEarlyOnlyWhileItsKeyKeepsChanging(t *testing.T) {
+	for _, keepsChanging := range []bool{false, true} {
+		t.Run(strconv.FormatBool(keepsChanging), func(t *testing.T) {
+			t.Parallel()
+			cluster, c := startCluster(t)
+			addDirectly(cluster, 100)
+			for _, replica := range cluster.ListReplicas(testKey) {
+				replica.SetScript(func(call *routertest.Call) {
+					if keepsChanging && command.PeekKind(call.Request.Body) == command.Get {
+						addDirectly(cluster, 1)
+					}
+					call.Reply(call.Execute())
+				})
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			runCount := 0
+			_, err := c.Update(ctx, testKey, func(value []byte, found bool) ([]byte, error) {
+				runCount++
+				if runCount == 1 {
+					addDirectly(cluster, 1)
+					time.Sleep(command.MaxTurnDuration + time.Millisecond)
+				}
+				return increment(value, found)
+			})
+			if !keepsChanging {
+				expectError(t, err, nil)
+				expectValue(t, c, "102")
+				return
+			}
+			failure, isFailure := errors.AsType[*client.Error](err)
+			if !isFailure || failure.Reason != "update_too_slow" || runCount != 1 {
+				t.Fatalf("the error is %v after %d runs of the function, expected update_too_slow after 1", err, runCount)
+			}
+		})
+	}
 }

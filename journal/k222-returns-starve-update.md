@@ -1,4 +1,4 @@
-# K222: expiring holds and refunded transfers starve `Update` (open)
+# K222: expiring holds and refunded transfers starved `Update`
 
 **Found by** an independent model-run test of the clients. Beside 200 payments per second that returned their money, 4 of 4 and 4 of 6 `Update`s with a function of 100 ms timed out, in about 190 attempts.
 
@@ -27,4 +27,21 @@ An independent model-run test of the fix found two regressions, one of them a wr
 
 I repaired the second by deferring a `Refund` only while fewer than 2,048 transfers follow it on its link. No transfer was refused then, but 4 of 10 `Update`s starved again in each of two runs. The first was not attempted.
 
-**Test.** `test/knownissues/refunds_starve_update.py`, expected to fail.
+## The fix
+
+`shard/turn_returns.go` treats the two returns differently, which avoids both regressions and changes no rule of apply.
+
+- **A `Release` waits for the turn's end,** as in the reverted fix, but only from protocol version 5, where `expires_at` bounds a `Capture`. The next `Advance` no longer waits for a deferred one.
+- **A `Refund` never waits.** On a key whose turns a refund has disturbed within 3 s, the next turn waits instead, until the transfers that the last turn's end has let through are answered. That takes at most 250 ms, so a stopped destination stops no `Update`.
+
+**Rejected on paper.** Settling a refused transfer at once, and keeping its amount as a deferred refund until the turn ends. It needs a new entry, and its caller would learn the rejection before the money is back.
+
+| Beside 200 payments per second | `Update`s of 100 ms before | After |
+|---|---|---|
+| Holds that expire | 4 of 4 failed | 189 in 191 attempts, and none failed |
+| Rejected transfers | 4 of 6 failed | 166 in 178 attempts, and none failed |
+
+**Cost.** On a key with competing `Update`s, an expired hold's money waits for one turn. Beside rejected transfers, each turn starts one round trip between shards later.
+A refusal that takes over 250 ms can still cost an `Update` an attempt. The deferred `Release`s of a key are at most those of 1.9 s of the node's budget, and its awaited transfers those of 250 ms.
+
+**Tests.** `engine/turn_returns_test.go`, with mutants.

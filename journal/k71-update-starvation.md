@@ -18,7 +18,7 @@ The script for 20 ms passed once without the fix, on busy CPUs; a turn includes 
 
 **Cost.** Near callers wait for a distant one's turn, and an abandoned turn on such a key costs the longer duration.
 
-## Open: many slow callers delay fast ones by seconds (fix reverted)
+## Many slow callers delayed fast ones by seconds
 
 **Found** by an independent model-run test of that fix.
 
@@ -53,11 +53,30 @@ The last row is the most promising. It adds three rules to the reverted ones, st
 
 **Test.** `TestNewSlowClientCommitsInItsFirstTurn` fails with 3c11bfd. The attempt's two tests were removed with it.
 
+**Fix** (`shard/turn_order.go`). Every turn keeps the key's extension, so no caller loses an attempt, and only the order changes. The leader remembers each connection's last turn, for at most 1,024 per key.
+After a long turn, those that waited for it pass a first waiter that needs over twice as long, fastest first, for as long as that turn lasted.
+If none does, one client without a measurement may pass a measured slow one. A client whose turn has timed out passes nobody.
+
+Ranking a timed-out client as 900 ms failed: callers of 400 ms then passed it, and the fast one waited 3.2 s behind them.
+
+| Slow callers beside 50 fast `Update`s/s, one run each | Slowest fast one, ms | Failed slow ones |
+|---|---|---|
+| 10 of 400 ms | 402 | 2 of 45 |
+| 20 of 800 ms, which exceed their timeout in any order | 802 | 67 of 86 |
+| 4 of 800 ms, and 200 `Add`s/s | 806 | 3 of 20 |
+| 40 of 50 ms | 1,394, and a median of 30 | 0 of 330 |
+
+A fast client whose own turn times out waits in arrival order once. **Test:** `TestFastUpdaterWaitsForOneSlowTurn`.
+
 ## Open: callers that need over 900 ms
 
 Such an `Update` still never commits while others keep changing its key. If it needs the time D, it can commit only if the value at the start of D is the value at its end, so every other change of the key must wait for D.
 One history has a slow caller and an `Add` with a timeout below D, which arrives just after the slow turn starts. Either the `Add` times out on a healthy cluster, or the `Update` loses again; repeating it starves one of them.
 So any limit leaves this case, and a higher one extends the delay of seconds above to all of the key's writes. The limit stays below a second. A higher one was not run.
+
+Such a call now fails early, with `update_too_slow` and its function's duration: after 1.5 s for a function of 1 s beside 50 `Update`s/s, instead of at its timeout.
+Failing at the first rejection would break a slow function on a key that changes only now and then, whose second attempt commits. So the client first reads the key up to five times, a tenth of that duration apart, and gives up only if it has changed each time.
+**Test:** `TestSlowUpdateFailsEarlyOnlyWhileItsKeyKeepsChanging`.
 
 ## After `runtime.Goexit`
 

@@ -74,8 +74,8 @@ func init() {
 			testPackage: "core/engine", testName: "TestEveryRecordHasTheTimeOfItsEntry",
 		},
 		{
-			name: "release_has_no_time", file: "core/shard/clock.go",
-			original: "s.addChangeTime(release.AppendTo(nil))", replacement: "release.AppendTo(nil)",
+			name: "release_has_no_time", file: "core/shard/turn_returns.go",
+			original: "s.addChangeTime(body)", replacement: "body",
 			testPackage: "core/engine", testName: "TestEveryRecordHasTheTimeOfItsEntry",
 		},
 	}...)

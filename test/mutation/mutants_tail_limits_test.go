@@ -10,8 +10,8 @@ func init() {
 			original: "case s.exceedsTailReserve(body):", replacement: "case false:",
 		},
 		{
-			name: "expiries_ignore_tail_reserve", file: "core/shard/clock.go", testName: "TestExpiriesWaitForTheReserveOfTheTail",
-			original: "if !s.hasTailReserve(release.Key) {", replacement: "if false {",
+			name: "expiries_ignore_tail_reserve", file: "core/shard/turn_returns.go", testName: "TestExpiriesWaitForTheReserveOfTheTail",
+			original: "count == limit || !s.hasTailReserve(release.Key)", replacement: "count == limit",
 		},
 		{
 			name: "tail_reserve_omits_unapplied_entries", file: "core/shard/tail_reserve.go", testName: "TestConcurrentVoidsStopAtTheReserveOfTheTail",

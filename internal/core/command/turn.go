@@ -2,9 +2,13 @@ package command
 
 import (
 	"crypto/sha256"
+	"time"
 
 	"bunting.example/wqkv/internal/base/codec"
 )
+
+// MaxTurnDuration is the longest time for which a leader keeps a key's other callers waiting for one Put.
+const MaxTurnDuration = 900 * time.Millisecond
 
 // TurnStep selects what a Turn does. The contenders for one key take turns, so that their Puts do not conflict.
 //

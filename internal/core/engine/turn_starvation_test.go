@@ -121,3 +121,28 @@ func TestUpdatersCommitBesideAdds(t *testing.T) {
 		}
 	}
 }
+
+func TestFastUpdaterWaitsForOneSlowTurn(t *testing.T) {
+	t.Parallel()
+	const slowCount, slowDuration = 10, 400 * time.Millisecond
+	c := startCluster(t)
+	c.Put(1, "0")
+	updaters := []*updater{{turnDuration: time.Millisecond, appliedAt: c.Now}}
+	for range slowCount {
+		updaters = append(updaters, &updater{turnDuration: slowDuration, appliedAt: c.Now})
+	}
+	for endAt := c.Now + 12*time.Second; c.Now < endAt; c.Advance(stepInterval) {
+		for index, current := range updaters {
+			c.client = engine.ClientID(index + 1)
+			current.runStep(c)
+		}
+	}
+	if longest := updaters[0].longestUpdate; longest > 3*slowDuration {
+		t.Errorf("the fast updater committed nothing for %v, expected at most %v", longest, 3*slowDuration)
+	}
+	for index, slow := range updaters[1:] {
+		if slow.appliedCount < 2 {
+			t.Errorf("the slow updater %d committed %d times, expected at least 2", index, slow.appliedCount)
+		}
+	}
+}

@@ -134,6 +134,9 @@ func (s *Shard) findOrStartDelivery(unsettled *payment.Transfer) *delivery {
 	started.waiters = started.firstWaiter[:0]
 	d.list = append(d.list, started)
 	d.byID.Add(id.computeHash(), started)
+	if len(s.turnQueues) > 0 {
+		s.noteCreditForTurns(started)
+	}
 	if unsettled.Suspension != command.SuspensionNone {
 		started.state = deliverySuspended
 	} else {
@@ -252,7 +255,7 @@ func (s *Shard) proposeRefund(refused *delivery) {
 			SnapshotNumber: s.deliveries.snapshotNumber,
 		},
 	}.BuildCommand(refused.From)
-	refused.state, refused.entryIndex = deliveryProposed, s.replica.Propose(s.addChangeTime(refund.AppendTo(nil)))
+	refused.state, refused.entryIndex = deliveryProposed, s.proposeReturn(s.findTurnQueue(refused.KeyHash), refund.AppendTo(nil))
 }
 
 // tickDeliveries forgets the settled transfers, adopts those without a delivery, resends, and proposes the settlements.

@@ -198,6 +198,7 @@ func (s *Shard) Flush() {
 		s.observeFiles()
 		s.files.Advance()
 	}
+	s.proposeDeferredReleases()
 	s.routeQueuedWrites()
 	s.replica.Flush()
 	if !s.IsLeader() && len(s.waitingReads) > 0 {

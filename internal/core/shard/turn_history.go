@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxExtendedTurn is below maxTurnWait, after which a waiter would compete with the turn.
-	maxExtendedTurn = 900 * time.Millisecond
+	maxExtendedTurn = command.MaxTurnDuration
 	// maxTurnGrowth keeps one paused caller from making abandoned turns expensive.
 	maxTurnGrowth = 4
 	// turnHistoryLifetime spans the retry of a caller with the longest turn.
@@ -51,6 +51,7 @@ func (queue *turnQueue) completeTurn(now time.Duration) {
 	if queue.endsAt == 0 {
 		return
 	}
+	queue.measureTurn(now)
 	if now < queue.extendedUntil && now-queue.startedAt > queue.extendedDuration/maxTurnGrowth {
 		queue.extendedUntil = now + turnHistoryLifetime
 	}
@@ -60,6 +61,7 @@ func (queue *turnQueue) completeTurn(now time.Duration) {
 // expireTurn ends the open turn if it has timed out.
 func (queue *turnQueue) expireTurn(now time.Duration) {
 	if queue.endsAt != 0 && now >= queue.endsAt {
+		queue.measureTurn(now)
 		queue.expiredTurns = append(queue.expiredTurns, expiredTurn{queue.baseDigest, queue.startedAt, queue.endsAt - queue.startedAt})
 		queue.endsAt, queue.releasedAt = 0, now
 	}

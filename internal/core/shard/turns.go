@@ -43,6 +43,8 @@ type turnQueue struct {
 	// awaitedIndex, unless zero, is an entry of unknown effect that must be applied before the next turn.
 	awaitedIndex uint64
 	turnHistory
+	turnReturns
+	turnOrder
 }
 
 // turnWaiter is dropped when its deadline passes or its connection ends, since an unused turn would delay all others.
@@ -169,6 +171,7 @@ func (s *Shard) advanceTurns() {
 	for index := range s.turnQueues {
 		queue := &s.turnQueues[index]
 		queue.expireTurn(s.env.Now)
+		s.dropAnsweredCredits(queue)
 		for len(queue.waiters) > 0 && (!s.IsLeader() || queue.isFirstWaiterOverdue(s.env.Now)) {
 			if s.IsLeader() && s.IsAvailable() {
 				s.answerRead(queue.waiters[0].request, queue.waiters[0].body)
@@ -200,9 +203,13 @@ func (queue *turnQueue) isFirstWaiterOverdue(now time.Duration) bool {
 	return now-max(receivedAt, queue.completedAt) > maxTurnWait || now-receivedAt > maxTotalTurnWait
 }
 
-// startTurn answers the first waiter, unless the key's value depends on an unapplied entry of unknown effect.
+// startTurn answers the next waiter, unless the key's value depends on an unapplied entry of unknown effect, or on a credit.
 func (s *Shard) startTurn(queue *turnQueue) {
-	first, lastIndex, result := queue.waiters[0], s.findLastWrite(queue.keyHash), &s.env.result
+	if len(queue.awaitedCredits) > 0 {
+		return
+	}
+	position := queue.selectWaiter(s.env.Now)
+	first, lastIndex, result := queue.waiters[position], s.findLastWrite(queue.keyHash), &s.env.result
 	if lastIndex != 0 && lastIndex == queue.valueIndex {
 		*result = command.Result{Value: queue.value}
 	} else {
@@ -214,7 +221,10 @@ func (s *Shard) startTurn(queue *turnQueue) {
 		}
 		s.readStore(first.body, first.keyHash)
 	}
+	copy(queue.waiters[1:], queue.waiters[:position])
 	queue.waiters, queue.awaitedIndex = queue.waiters[1:], 0
+	queue.client = first.client
+	queue.isOutOfOrder = position > 0
 	queue.startedAt, queue.endsAt = s.env.Now, s.env.Now+max(s.getMinTurnDuration(), queue.getExtendedDuration(s.env.Now))
 	if queue.baseDigest = (command.ValueDigest{}); result.Status == command.StatusOK {
 		queue.baseDigest = command.DigestValue(result.Value)
