@@ -27,6 +27,6 @@ A relayed answer does not name the leader, so once a second a copy asks a follow
 
 The fault also removes the node's half of its distance to its peers, which flatters the last column by up to 15 ms.
 
-**Not covered.** The turn of an `Update` is a read that only the leader answers, and is not relayed. A path that takes less than four times the fast nodes' read latency does not count as degraded.
+**Not covered.** The turn of an `Update` was not relayed [until K381](k381-update-stays-on-slow-path.md). A path that takes less than four times the fast nodes' read latency does not count as degraded.
 
 On a quiet 32-vCPU machine, three runs had a write p99 of 80.9, 80.9 and 81.4 ms from 3 s after the onset, against 67, 76 and 67 when healthy. Nothing failed.

@@ -17,6 +17,9 @@ import (
 // relayTimeout is below a client's default timeout, so that it gets a classified result.
 const relayTimeout = 2 * time.Second
 
+// turnRelayTimeout exceeds the time for which a leader queues a Turn.
+const turnRelayTimeout = 6 * time.Second
+
 func (n *Node) newRouter() *router.Router {
 	// Beside its callers' requests, the router carries a credit for each pending transfer of this node's shards.
 	return router.New(router.Config{GetMap: n.ClusterMap, Dial: n.dialSession, MaxInFlight: 2 * n.config.Engine.MaxPendingRequests})
@@ -40,8 +43,12 @@ func (n *Node) dialSession(ctx context.Context, target *placement.Node) (*transp
 // timeout is the time that the caller has left, or 0.
 func (s *session) relayRequest(shard quorum.ShardID, request *command.Command, target replyTarget, timeout time.Duration) {
 	n := s.node
-	if timeout == 0 || timeout > relayTimeout {
-		timeout = relayTimeout
+	maxTimeout := relayTimeout
+	if request.Kind == command.Turn {
+		maxTimeout = turnRelayTimeout
+	}
+	if timeout == 0 || timeout > maxTimeout {
+		timeout = maxTimeout
 	}
 	n.traffic.relayedRequests.Add(1)
 	n.router.SubmitRelayed(s.caller, shard, request, time.Now().Add(timeout), func(result *command.Result) {

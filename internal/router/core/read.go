@@ -21,6 +21,12 @@ func (p *partition) advanceRead(op *operation, now time.Duration) time.Duration 
 	if now < op.retryAt {
 		return op.retryAt
 	}
+	if op.isTurn && op.canRelay {
+		relayedUntil := p.advanceTurnOnSlowPath(op, now)
+		if relayedUntil != 0 {
+			return relayedUntil
+		}
+	}
 	isHedgingDisabled := p.core.config.DisableHedging
 	var target *Connection
 	cost := 0

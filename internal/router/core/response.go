@@ -115,7 +115,9 @@ func (r *Core) handleResponse(conn *Connection, id attemptID, result *command.Re
 			}
 		case roleRelay:
 			shardRoute.nextRelayAt = 0
-			shardRoute.leader.relayPath.addSample(conn.session, now-answered.sentAt)
+			if !op.isTurn { // it has no flush, and may have waited for other callers
+				shardRoute.leader.relayPath.addSample(conn.session, now-answered.sentAt)
+			}
 		case roleDetour:
 			shardRoute.detour.answeredAt = now
 		}

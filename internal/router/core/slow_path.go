@@ -7,6 +7,8 @@ package core
 import (
 	"sync/atomic"
 	"time"
+
+	"bunting.example/wqkv/internal/base/protocol"
 )
 
 // relayPath is the fastest known way to a node's shards through another node. Updates race benignly.
@@ -59,6 +61,26 @@ func (p *partition) advanceOnSlowPath(op *operation, direct *Connection, now tim
 	path.latency.Store(max(path.latency.Load(), now-first.sentAt))
 	op.startsWithRelay = false
 	return 0
+}
+
+// advanceTurnOnSlowPath sends the first attempt of a Turn through the relay that the writes use, since only the leader
+// can order its callers. It returns the time until which that attempt needs no hedge, or 0.
+func (p *partition) advanceTurnOnSlowPath(op *operation, now time.Duration) time.Duration {
+	path := &op.route.leader.relayPath
+	// Below protocol version 6 a relay does not learn the caller's timeout, and would end a wait early.
+	if op.sendCount == 0 && op.route.clusterMap.Supports(protocol.Version6) {
+		direct := op.route.leader.getConnection(now)
+		if direct == nil || direct.getHealth() != degraded {
+			return 0
+		}
+		relay := path.findRelay(direct, now)
+		op.startsWithRelay = relay != nil && p.send(op, relay, roleRelay, now)
+	}
+	overdueAt := op.attempts[0].sentAt + 3*path.latency.Load() + overdueWriteMargin
+	if !op.startsWithRelay || op.sendCount > 1 || op.attemptMask == 0 || now >= overdueAt {
+		return 0
+	}
+	return overdueAt
 }
 
 // probeSlowPath sometimes sends a copy of op to another replica: to try it as the relay, or to ask whether the leader has changed.

@@ -1,5 +1,3 @@
-//go:build knownissue
-
 package core
 
 import (
@@ -9,7 +7,6 @@ import (
 	"bunting.example/wqkv/internal/core/command"
 )
 
-// K381: the turn of an Update is never relayed.
 func TestTurnAvoidsASlowPathToAHealthyLeader(t *testing.T) {
 	const relayLatency = 30 * time.Millisecond
 	f := newSlowPathFixture(t, 800*time.Millisecond, relayLatency)
