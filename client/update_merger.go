@@ -61,6 +61,8 @@ type updateMerger struct {
 	backlog  updateBacklog
 	// hasDeferredCalls means that the batch leaves out a call that was waiting when it formed.
 	hasDeferredCalls bool
+	// needsReplacementID means that the request ID of the last write was expired; see expired_id.go.
+	needsReplacementID bool
 }
 
 // run continues on a new goroutine if an update function ends this one, as t.Fatal does.
@@ -202,6 +204,9 @@ func (m *updateMerger) commitChanges() bool {
 		Kind: command.Put, Key: []byte(m.key), RequestID: command.RequestID(m.client.NewRequestID()),
 		Condition: command.Condition{ExpectedVersion: m.base.Version}, Metadata: []byte(m.metadata),
 	}
+	if m.needsReplacementID {
+		request.RequestID = m.client.newReplacementID()
+	}
 	request.SetBase(m.base.Value, m.base.Found)
 	var hasChange bool
 	if request.Value, hasChange = m.evaluateBatch(RequestID(request.RequestID)); hasChange {
@@ -274,6 +279,8 @@ func (m *updateMerger) recordBacklog() {
 // commit sends request until its outcome is known or no caller waits for it.
 func (m *updateMerger) commit(request *command.Command) {
 	isUncertain := false
+	isReplacement := m.needsReplacementID
+	m.needsReplacementID = false
 	for len(m.batch) > 0 {
 		ctx, cancel := m.buildContext()
 		result, err := m.client.write(ctx, preparedWrite{Command: *request})
@@ -286,7 +293,10 @@ func (m *updateMerger) commit(request *command.Command) {
 		if isUncertain = isUncertain || errors.Is(err, ErrUnknown); !isUncertain {
 			m.clearPending()
 		}
-		m.handleFailure(ctx, failure)
+		m.needsReplacementID = !isUncertain && !isReplacement && failure.Reason == command.GetCause(command.StatusExpired, command.RefusalNone)
+		if !m.needsReplacementID {
+			m.handleFailure(ctx, failure)
+		}
 		cancel()
 		if !isUncertain {
 			return

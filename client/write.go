@@ -192,5 +192,9 @@ func (c *Client) write(ctx context.Context, request preparedWrite) (WriteResult,
 	}
 	c.completeIdentity(&request)
 	result, err := c.router.Do(ctx, &request.Command)
+	if result.Status == command.StatusExpired && request.needsRequestID {
+		request.RequestID = c.newReplacementID()
+		result, err = c.router.Do(ctx, &request.Command)
+	}
 	return buildWriteResult(&result, request.Kind, request.GetRequestID()), convertError(err)
 }

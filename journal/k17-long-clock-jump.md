@@ -30,3 +30,17 @@ Once the outcome is dropped, the stores are equal, and so are all clock readings
 Writes with idempotency keys are not affected. A horizon that rose before version 4 has no gaps.
 
 **Cost.** One byte per `Expire`, and section 24 of a checkpoint. `Resolve` can now answer `canceled` for an old request ID that was never applied, where it answered `expired`.
+
+## Request IDs that the Go client generates
+
+The proof needs an ID that may have been sent before. One that the client has just generated was not, and the router reports `expired` only if none of its attempts was uncertain.
+So the synchronous writes and `Update` then continue once under a new ID that is dated 9 minutes ahead. That passes the refused range if it ends within that time, which covers a whole jump of up to 19 minutes at the default retention.
+
+| Not built | Why |
+|---|---|
+| The shard names the range's end, and admits an ID there however far ahead | A restore relies on the limit of 10 minutes: it could otherwise cancel a write that it has lost |
+| The client dates all its IDs ahead for a while, which would cover asynchronous calls | One expired ID just after a restore would make all its holds look like [lost ones](k422-resent-hold-gets-second-timeout.md) |
+| Asynchronous calls repeat too | Each would have to copy its request |
+
+**Cost.** A second round trip for such a write, whose outcome stays in memory 9 minutes longer.
+**Tests.** `TestOnlyGeneratedRequestIDIsReplacedWhenExpired` and `TestRequestIDOfUncertainWriteIsNotReplaced`.

@@ -1,0 +1,20 @@
+package client
+
+// After all clocks were ahead for longer than request_retention, a shard refuses the timestamps of that period again when
+// the true time reaches them. A write whose request ID the client has just generated has no earlier attempt, since the
+// router reports an uncertain one as unknown. So it may continue under a new ID, which is dated after that period if it ends soon.
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"bunting.example/wqkv/internal/core/command"
+)
+
+// replacementIDLead leaves a minute of command.MaxRequestIDLead for the error of this machine's clock.
+const replacementIDLead = command.MaxRequestIDLead - time.Minute
+
+func (c *Client) newReplacementID() command.RequestID {
+	id := command.BuildRequestID(time.Now().Add(replacementIDLead).UnixMilli(), rand.Uint64(), rand.Uint64())
+	return id.ConvertFor(c.router.GetMap().ProtocolVersion)
+}
