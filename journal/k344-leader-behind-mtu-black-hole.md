@@ -19,7 +19,7 @@ The probe consists of empty frames, which every release discards as keepalives. 
 | 2 KiB | It misses a jumbo link whose path has a lower limit |
 | A timer for each connection | Built first, and it passed the script. Three probes at once take 150 ms at 1.5 Mbit/s, which exceeds the time to a verdict. A node now sends at most one in 250 ms |
 
-**Cost.** 2.3 KB/s for each direction of a connection with small frames, and at most 37 KB/s for a node. A node with over 16 peers takes proportionally longer to test them all. Below about 700 kbit/s, one probe delays the heartbeats enough for a brief verdict of down. An address check has 4 KiB more. A frame costs one more comparison.
+**Cost.** 2.3 KB/s for each direction of a connection with small frames, and at most 37 KB/s for a node. A node with over 16 peers takes proportionally longer to test them all. On a very slow link a probe delays the heartbeats enough for a verdict: in 10 s, seven idle nodes counted 0 faults of peers at 1.5 Mbit/s each, 1 at 1 Mbit/s and 127 at 500 kbit/s, against none before. An address check has 4 KiB more. A frame costs one more comparison.
 
 **Variants.** No write failed from 15 s after the onset with limits of 4,000 and 8,900 bytes, with either direction alone, or with the fault only between the leader and one node or one proxy. The router relays around the last.
 
