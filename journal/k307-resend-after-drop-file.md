@@ -16,3 +16,16 @@ The simulator required a new keyed write to apply after every drop. It now accep
 A review found that a permanent refusal then passed the simulator, and that no run on real processes wrote with a right clock after a drop. So each simulated run now ends with a write that is dated after that period, and `TestDropsOfDatedWritesDuringMerges` has no undated write.
 
 **Tests.** `TestDropCoversUndatedWriteOfFastCaller`, `TestSalvageCoversUndatedWriteOfFastCaller`, `mutants_forgetting_test.go`. The simulator resends dropped undated writes with a time that is 5 minutes ahead.
+
+## The restore command of cc1d362a
+
+That command computes the horizons itself, without the allowance, and a cluster at version 5 accepts it. The shard's raise to version 6 cannot correct that, since a restored shard has no record of the lost file.
+On processes, a write from before a drop in cc1d362a applied twice after that command had restored its backup into nodes of this release.
+
+A node now adds the allowance to that step before its leader logs it, if the horizons require `first_sent_at` and have forgotten a key. The format and the rules of version 5 are unchanged.
+The step does not tell a lost file from an expiry, so the allowance is that of an expiry: 10 minutes, or a quarter of a retention below 40 minutes. An expiry's horizon then stays in the past.
+Refusing the step would have stopped that command for every backup with a finite retention.
+
+**Cost.** As above, but that command prints no note. With a retention below 40 minutes a clock that is further ahead than its quarter is not covered, and neither is a shard whose leader runs cc1d362a during the restore.
+
+**Test.** `TestHorizonOfOldRestoreAllowsForFastCallers`.

@@ -5,8 +5,12 @@ package node
 import (
 	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/outcome"
 	"bunting.example/wqkv/internal/core/placement"
 )
+
+// maxUnallowedLeadMs covers the rounding of an archive file's time, and the error of the clock that dated a backup.
+const maxUnallowedLeadMs = 60_000
 
 // keepZeroMinimum makes the Transfer of a sender of protocol version 5 stop at 0 even if its first key is an account with an
 // overdraft. Such a sender encodes a min_balance of 0 like none, and promises that bound for both. body encodes request.
@@ -40,6 +44,28 @@ func checkOldCommand(request *command.Command, senderVersion protocol.Version, c
 		return buildRefusal(command.StatusInvalid, "--create-absent and --recreate-deleted of this older wqkv could create a key that a client has deleted since the import first ran; %s", remedy)
 	}
 	return nil
+}
+
+// allowForFastCallers reports whether it has changed request, the horizons of a restore by an older command. If the backup lacks
+// an outcome file, those omit that a caller may name a later time for an undated write in it, by the lead of its clock.
+// The step does not tell a lost file from an expired one, whose horizon stays in the past with the same allowance.
+func allowForFastCallers(request *command.Command, senderVersion protocol.Version) bool {
+	if senderVersion >= protocol.Version6 || request.Kind != command.Restore {
+		return false
+	}
+	step := request.GetRestore()
+	if step.Step != command.RestoreIdentityHorizons {
+		return false
+	}
+	horizons, err := outcome.DecodeHorizons(step.Records)
+	// A horizon far ahead of the restore has the allowance already.
+	if err != nil || !horizons.RequiresFirstSend || horizons.SentMs == 0 || horizons.SentMs > step.HorizonMs+maxUnallowedLeadMs {
+		return false
+	}
+	horizons.SentMs = outcome.ComputeIdempotencyHorizonMs(horizons.SentMs, step.RetentionMs)
+	step.Records = horizons.AppendTo(nil)
+	request.Value = step.BuildCommand().Value
+	return true
 }
 
 // convertResultToVersion5 returns the answer to a command of kind for a client of protocol version 5. Such a client has no
