@@ -24,12 +24,14 @@
 
 - Every member has a tail's records, and a build is deterministic. So a member whose fetch has run for half of the first timeout, and would need as long again, builds the file. If the name is the same, it cancels the fetch and saves its build. A merge does the same if the member has its inputs. This needs no new message, so it also works at version 5.
 - A builder likewise replaces its own fetch for an earlier task. Another member cancels such a fetch once it stops receiving, so a source with a stalled disk costs one timeout, and not 10 s.
+- A member keeps its copy of a tail's file while the next task builds that tail again. At 400 kbit/s the verdicts and the leader changed every few seconds, and each new task made the members delete the copies of the last.
 - From version 6 a report has the bytes that a slow fetch has received, sampled every 500 ms. The timeout restarts whenever the members' sum exceeds its maximum, so fetches that fail repeatedly cannot keep a task.
 
-The same tail became a file after 7 s.
+The same tail became a file after 5 to 7 s, and at 400 kbit/s after 5 to 14 s, at version 5 as at version 6.
 
 **Cost.** Nothing for a fetch of under 500 ms, but one goroutine and one channel. On slow links each member spends the CPU time of a build, within the node's limit on builds. A report with a slow fetch has about 20 more bytes.
 
 **Limits.** The first task of a builder that is judged slow still ends, since another is usually faster. Below version 6, a task that needs the fetch of a member that cannot build the same file still has its fixed timeout.
+With two of five nodes on `cc1d362a`, which never build in place of a fetch, one of two runs at 400 kbit/s had no file after 44 s.
 
 **Tests.** `files_slow_links_test.go` in package `engine`, `TestCancellationEndsFetchFromStalledPeer`, the simulator's `TestTailsBecomeFilesOnSlowLinks`, and `mutants_tasks_test.go`.

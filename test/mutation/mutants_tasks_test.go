@@ -57,6 +57,10 @@ func init() {
 			original:    "horizonMs = max(horizonMs, nowMs)",
 			replacement: "horizonMs = max(min(horizonMs, nowMs+maxSenderClockLead.Milliseconds()), nowMs)",
 		},
+		{
+			name: "next_task_deletes_the_same_file", file: "core/filesync/deletion.go", testName: "TestCopiesOfATailAccumulateOverItsTasks",
+			original: "case s.awaitsRebuild(unlisted):",
+		},
 	} {
 		added.testPackage = cmp.Or(added.testPackage, "core/engine")
 		mutants = append(mutants, added)

@@ -145,3 +145,20 @@ func TestFetchesMoveFromADeadBuilderToAnotherHolder(t *testing.T) {
 	c.Advance(1500 * time.Millisecond)
 	c.expectLastTail(1, 1)
 }
+
+func TestCopiesOfATailAccumulateOverItsTasks(t *testing.T) {
+	c, holders, others := startTaskWithTwoCopies(t)
+	c.stallFetches(allNodes...)
+	for _, id := range allNodes {
+		c.nodes[id].isJobStalled = func(job *filesync.Job) bool { return job.Kind == filesync.JobBuild }
+	}
+	c.Advance(3 * time.Second)
+	for _, id := range holders {
+		if c.countStoredFiles(id) != 1 {
+			t.Fatalf("node %d has deleted its file during the second task, expected it to keep the file", id)
+		}
+	}
+	c.resumeFileCopies(allNodes...)
+	c.waitForTail(others[0], 1)
+	c.waitForExactFiles(1, allNodes...)
+}

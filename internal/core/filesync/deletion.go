@@ -90,6 +90,7 @@ func (s *Shard) deleteFiles() {
 		isObsolete := s.isReleased || s.hasExpired(unlisted) || unlisted.deletableIndex != 0 && unlisted.deletableIndex <= settledIndex
 		switch {
 		case !isObsolete || isBlocked || unlisted.isBusy || len(obsolete) == maxDeletedFiles:
+		case s.awaitsRebuild(unlisted):
 		case s.isPinned(unlisted.name):
 			unlisted.isPinned = true
 			s.inventory.requeue(unlisted)

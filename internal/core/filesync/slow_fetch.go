@@ -93,6 +93,16 @@ func (f *Fetch) replace(content []byte, finishSave func(hasFailed bool)) {
 	f.cancel()
 }
 
+// awaitsRebuild reports that a task is building the tail of unlisted again, and so will probably name that file.
+// Slow links cause changes of the leader and the builder, and the copies must accumulate over their tasks.
+func (s *Shard) awaitsRebuild(unlisted *file) bool {
+	if unlisted.descriptor == nil {
+		return false
+	}
+	current := &s.offer.tasks[int(unlisted.descriptor.Kind)*stageCount+tailStage]
+	return current.extent == unlisted.descriptor.Extent && !isKnown(&current.file)
+}
+
 // NoteReceivedBytes reports that count more bytes have arrived from the peer. Any goroutine may call it.
 func (f *Fetch) NoteReceivedBytes(count int) { f.receivedBytes.Add(int64(count)) }
 
