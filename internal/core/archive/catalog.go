@@ -128,7 +128,7 @@ func (c *Catalog) findMergeRuns(extent Extent) (start, end int, ok bool) {
 // no others. So a record never expires before an older one of its hash, but may before a newer one in a later tail.
 func (c *Catalog) Expire(horizon Time) {
 	c.expiryHorizon = max(c.expiryHorizon, horizon)
-	for len(c.runs) > 0 && c.runs[0].findMaxTime() < c.expiryHorizon {
+	for len(c.runs) > 0 && c.runs[0].isBefore(c.expiryHorizon) {
 		c.runs = c.runs[1:]
 	}
 }

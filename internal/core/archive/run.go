@@ -71,12 +71,9 @@ func omitFile(runs []run, name Name) (reduced []run) {
 	return reduced
 }
 
-func (r *run) findMaxTime() (maxTime Time) {
-	r.yieldFiles(AllHashes, func(file *Descriptor) bool {
-		maxTime = max(maxTime, file.MaxTime)
-		return true
-	})
-	return maxTime
+// isBefore reports that every record of r is before horizon. It usually stops at the first file of a run that has a later one.
+func (r *run) isBefore(horizon Time) bool {
+	return horizon > 0 && r.yieldFiles(AllHashes, func(file *Descriptor) bool { return file.MaxTime < horizon })
 }
 
 // runSize describes all files of a run.
