@@ -24,6 +24,8 @@ const (
 	verifyTimeout         = 20 * time.Second
 	verifiedKeysPerSecond = 5000
 	operationTimeout      = 5 * time.Second
+	// timeoutPerGenerator extends the timeouts of the barriers, in which each generator reads a key of every other.
+	timeoutPerGenerator = 100 * time.Millisecond
 	// maxHistoryEntries, per key over all generators of a tenant, keeps the result files small.
 	maxHistoryEntries = 400_000
 	// gcPercent applies to bench's ballast too; the default would touch gigabytes of new pages.
@@ -42,7 +44,8 @@ type generator struct {
 
 func (m *machine) runGenerator(ctx context.Context) error {
 	debug.SetGCPercent(gcPercent)
-	g := &generator{schedule: schedule{m, m.newRouter()}, verifyTimeout: verifyTimeout, fenceTimeout: generatorJoinTimeout}
+	extraTimeout := time.Duration(m.countGenerators()) * timeoutPerGenerator
+	g := &generator{schedule: schedule{m, m.newRouter()}, verifyTimeout: verifyTimeout + extraTimeout, fenceTimeout: generatorJoinTimeout + extraTimeout}
 	defer func() {
 		for _, opened := range append(g.extraRouters, g.router) {
 			opened.Close()
