@@ -17,23 +17,13 @@ An inbox now releases the array of a past burst, and `Stats` counts the links.
 
 **Cost.** A binary search per access. No format changes.
 
-## The layout bounds the remainder
+## A refusal of such layouts, undone
 
-A limit that only the manual states is reached months after `init`, when only a restore can change the shard count. So nodes report their `memory-limit`, and the node that builds a map compares a tenth of it with replicas × shards × 150 bytes.
+`34bfaa2c` made `init` and the `node` commands refuse a layout whose links could exceed a tenth of a node's `memory-limit`, at replicas × shards × 150 bytes. 2,400 shards of six replicas then needed 6.9 GiB on 7 nodes, 790 MiB on 63 and 165 MiB on 300.
 
-| Call | With an excess |
-|---|---|
-| `Init` | Refused, with about the largest shard count that fits. `allow_excess_link_memory` and `for_restore` turn that into a warning: a restore must work on the machines that are left |
-| `DrainNode`, `RemoveNode`, `ReplaceNode` | Refused if a node that gains replicas has the excess, unless that field is set or the departing node is faulty |
-| `AddNodes` | A warning about the new nodes |
-
-2,400 shards of six replicas need a limit of 6.9 GiB on 7 nodes, 790 MiB on 63 and 165 MiB on 300. The benchmarks that put that many on a few nodes pass the field.
+It was undone. The bound assumes transfers between all shards, so it refused clusters that send none, among them the 32,768 shards of [K313](k313-restore-of-the-most-shards.md)'s test and two of the project's benchmarks. And a link still kept its state, so the test of K80 still failed.
 
 **Not built.** Packing idle links would leave about 25 bytes each: two floors, two stamps and the proof of the last credit. The cost would stay quadratic, and with uniform transfers almost every link is idle when it is used, so each transfer would unpack two ends in apply.
-
-**Limits.** A link still keeps its state. Nothing checks a limit that is lowered later, a node of an earlier release, or one that does not answer during a departure.
-
-**Tests.** `TestLinkMemoryBoundsTheLayout`, `TestLinkMemoryIsJudgedByTheLimitsThatNodesReport`.
 
 ## Why the floors stay
 

@@ -49,12 +49,9 @@ class Benchmark:
     def start_cluster(self, *flags: object, binary: str = "", filter_bytes: int = 0, has_history: bool = False) -> contextlib.AbstractContextManager[Cluster]:
         binary = binary or self.options.binary
         # A release without an archive has neither flag.
-        usage = subprocess.check_output([binary, "dev", "--help"], text=True)
-        if "--archive-filter-memory" in usage:
+        if "--archive-filter-memory" in subprocess.check_output([binary, "dev", "--help"], text=True):
             flags += ("--archive-filter-memory", filter_bytes) if filter_bytes else ()
             flags += () if has_history else ("--history-retention", "off")
-        if "--allow-excess-link-memory" in usage:  # The case with 1,024 shards sends no transfers.
-            flags += ("--allow-excess-link-memory",)
         return start_cluster(binary, self.options.generator or self.options.binary, self.options.base_port, *flags, *self.options.dev_flags.split())
 
 

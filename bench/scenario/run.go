@@ -63,7 +63,6 @@ func runScenario(ctx context.Context, o *options, selected scenario) error {
 	cluster, err := devcluster.Start(startContext, devcluster.Config{
 		BinaryPath: o.binaryPath, DataDirectory: directory, BasePort: cmp.Or(basePort, largeClusterBasePort), Settings: &o.settings, WaitForEqualVotes: o.hasEqualVotes,
 		NodeCount: nodeCount, ZoneCount: selected.zoneCount, ServerArguments: []string{"--mechanisms=" + o.mechanisms},
-		AllowsExcessLinkMemory: true, // the limit cases have the shards of 300 nodes on a few
 	})
 	if err != nil {
 		return err

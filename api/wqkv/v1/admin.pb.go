@@ -782,11 +782,9 @@ type NodeInfo struct {
 	// Differs between the nodes that have had one name. Zero before Init, and from nodes of protocol version 5.
 	NodeId uint64 `protobuf:"fixed64,21,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// The monotonic clock of the process boot_id, on which the deadline of a recovery command is given. Nodes up to commit cc1d362a omit it.
-	UptimeNs int64 `protobuf:"varint,30,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"`
-	// The effective memory-limit. Nodes up to commit cc1d362a omit it.
-	MemoryLimitBytes int64 `protobuf:"varint,31,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	UptimeNs      int64 `protobuf:"varint,30,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeInfo) Reset() {
@@ -952,13 +950,6 @@ func (x *NodeInfo) GetUptimeNs() int64 {
 	return 0
 }
 
-func (x *NodeInfo) GetMemoryLimitBytes() int64 {
-	if x != nil {
-		return x.MemoryLimitBytes
-	}
-	return 0
-}
-
 type InitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// host:port of every node, as nodes and clients reach it.
@@ -966,10 +957,8 @@ type InitRequest struct {
 	Settings  *ClusterSettings `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Accepts three or more zones although the loss of one would stop a shard.
 	AllowCriticalZones bool `protobuf:"varint,3,opt,name=allow_critical_zones,json=allowCriticalZones,proto3" json:"allow_critical_zones,omitempty"`
-	// Accepts so many shards that transfers between all of them would keep over a tenth of a node's memory. for_restore implies it.
-	AllowExcessLinkMemory bool `protobuf:"varint,4,opt,name=allow_excess_link_memory,json=allowExcessLinkMemory,proto3" json:"allow_excess_link_memory,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *InitRequest) Reset() {
@@ -1023,13 +1012,6 @@ func (x *InitRequest) GetAllowCriticalZones() bool {
 	return false
 }
 
-func (x *InitRequest) GetAllowExcessLinkMemory() bool {
-	if x != nil {
-		return x.AllowExcessLinkMemory
-	}
-	return false
-}
-
 type InitResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -1041,8 +1023,6 @@ type InitResponse struct {
 	OmittedAddresses map[string]string `protobuf:"bytes,5,rep,name=omitted_addresses,json=omittedAddresses,proto3" json:"omitted_addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// As in ClusterStatus. Only `wqkv init` sets it, once the shards serve.
 	CriticalZones []*CriticalZone `protobuf:"bytes,6,rep,name=critical_zones,json=criticalZones,proto3" json:"critical_zones,omitempty"`
-	// A limit that the layout exceeds, or empty.
-	Warning       string `protobuf:"bytes,7,opt,name=warning,proto3" json:"warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1117,13 +1097,6 @@ func (x *InitResponse) GetCriticalZones() []*CriticalZone {
 		return x.CriticalZones
 	}
 	return nil
-}
-
-func (x *InitResponse) GetWarning() string {
-	if x != nil {
-		return x.Warning
-	}
-	return ""
 }
 
 type Member struct {
@@ -3332,10 +3305,8 @@ type DrainNodeRequest struct {
 	NodeId uint64 `protobuf:"fixed64,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Accepts that fewer shards survive the loss of a zone afterwards. A faulty node can leave without it.
 	AllowCriticalZones bool `protobuf:"varint,3,opt,name=allow_critical_zones,json=allowCriticalZones,proto3" json:"allow_critical_zones,omitempty"`
-	// As in InitRequest. A faulty node can leave without it.
-	AllowExcessLinkMemory bool `protobuf:"varint,4,opt,name=allow_excess_link_memory,json=allowExcessLinkMemory,proto3" json:"allow_excess_link_memory,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DrainNodeRequest) Reset() {
@@ -3389,13 +3360,6 @@ func (x *DrainNodeRequest) GetAllowCriticalZones() bool {
 	return false
 }
 
-func (x *DrainNodeRequest) GetAllowExcessLinkMemory() bool {
-	if x != nil {
-		return x.AllowExcessLinkMemory
-	}
-	return false
-}
-
 type RemoveNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -3403,10 +3367,8 @@ type RemoveNodeRequest struct {
 	NodeId uint64 `protobuf:"fixed64,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// As in DrainNodeRequest.
 	AllowCriticalZones bool `protobuf:"varint,3,opt,name=allow_critical_zones,json=allowCriticalZones,proto3" json:"allow_critical_zones,omitempty"`
-	// As in DrainNodeRequest.
-	AllowExcessLinkMemory bool `protobuf:"varint,4,opt,name=allow_excess_link_memory,json=allowExcessLinkMemory,proto3" json:"allow_excess_link_memory,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RemoveNodeRequest) Reset() {
@@ -3460,13 +3422,6 @@ func (x *RemoveNodeRequest) GetAllowCriticalZones() bool {
 	return false
 }
 
-func (x *RemoveNodeRequest) GetAllowExcessLinkMemory() bool {
-	if x != nil {
-		return x.AllowExcessLinkMemory
-	}
-	return false
-}
-
 type ReplaceNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -3476,10 +3431,8 @@ type ReplaceNodeRequest struct {
 	NodeId uint64 `protobuf:"fixed64,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// As in DrainNodeRequest.
 	AllowCriticalZones bool `protobuf:"varint,4,opt,name=allow_critical_zones,json=allowCriticalZones,proto3" json:"allow_critical_zones,omitempty"`
-	// As in DrainNodeRequest.
-	AllowExcessLinkMemory bool `protobuf:"varint,5,opt,name=allow_excess_link_memory,json=allowExcessLinkMemory,proto3" json:"allow_excess_link_memory,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReplaceNodeRequest) Reset() {
@@ -3536,13 +3489,6 @@ func (x *ReplaceNodeRequest) GetNodeId() uint64 {
 func (x *ReplaceNodeRequest) GetAllowCriticalZones() bool {
 	if x != nil {
 		return x.AllowCriticalZones
-	}
-	return false
-}
-
-func (x *ReplaceNodeRequest) GetAllowExcessLinkMemory() bool {
-	if x != nil {
-		return x.AllowExcessLinkMemory
 	}
 	return false
 }
@@ -4646,7 +4592,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\vdescription\x18\x04 \x01(\tR\vdescription\";\n" +
 	"\vSettingList\x12,\n" +
 	"\bsettings\x18\x01 \x03(\v2\x10.wqkv.v1.SettingR\bsettings\"\x14\n" +
-	"\x12GetNodeInfoRequest\"\x96\x05\n" +
+	"\x12GetNodeInfoRequest\"\xe8\x04\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
@@ -4671,13 +4617,11 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x11advertise_address\x18\x0f \x01(\tR\x10advertiseAddress\x12,\n" +
 	"\x12is_unadmitted_copy\x18\x10 \x01(\bR\x10isUnadmittedCopy\x12\x17\n" +
 	"\anode_id\x18\x15 \x01(\x06R\x06nodeId\x12\x1b\n" +
-	"\tuptime_ns\x18\x1e \x01(\x03R\buptimeNs\x12,\n" +
-	"\x12memory_limit_bytes\x18\x1f \x01(\x03R\x10memoryLimitBytes\"\xcc\x01\n" +
+	"\tuptime_ns\x18\x1e \x01(\x03R\buptimeNs\"\x93\x01\n" +
 	"\vInitRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x124\n" +
 	"\bsettings\x18\x02 \x01(\v2\x18.wqkv.v1.ClusterSettingsR\bsettings\x120\n" +
-	"\x14allow_critical_zones\x18\x03 \x01(\bR\x12allowCriticalZones\x127\n" +
-	"\x18allow_excess_link_memory\x18\x04 \x01(\bR\x15allowExcessLinkMemory\"\x93\x03\n" +
+	"\x14allow_critical_zones\x18\x03 \x01(\bR\x12allowCriticalZones\"\xf9\x02\n" +
 	"\fInitResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
@@ -4686,8 +4630,7 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\bsettings\x18\x03 \x01(\v2\x18.wqkv.v1.ClusterSettingsR\bsettings\x12\x18\n" +
 	"\aresumed\x18\x04 \x01(\bR\aresumed\x12X\n" +
 	"\x11omitted_addresses\x18\x05 \x03(\v2+.wqkv.v1.InitResponse.OmittedAddressesEntryR\x10omittedAddresses\x12<\n" +
-	"\x0ecritical_zones\x18\x06 \x03(\v2\x15.wqkv.v1.CriticalZoneR\rcriticalZones\x12\x18\n" +
-	"\awarning\x18\a \x01(\tR\awarning\x1aC\n" +
+	"\x0ecritical_zones\x18\x06 \x03(\v2\x15.wqkv.v1.CriticalZoneR\rcriticalZones\x1aC\n" +
 	"\x15OmittedAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"2\n" +
@@ -4909,23 +4852,20 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x13IdentifyNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"/\n" +
 	"\x14IdentifyNodeResponse\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\"\xaa\x01\n" +
+	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\"q\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x120\n" +
-	"\x14allow_critical_zones\x18\x03 \x01(\bR\x12allowCriticalZones\x127\n" +
-	"\x18allow_excess_link_memory\x18\x04 \x01(\bR\x15allowExcessLinkMemory\"\xab\x01\n" +
+	"\x14allow_critical_zones\x18\x03 \x01(\bR\x12allowCriticalZones\"r\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x120\n" +
-	"\x14allow_critical_zones\x18\x03 \x01(\bR\x12allowCriticalZones\x127\n" +
-	"\x18allow_excess_link_memory\x18\x04 \x01(\bR\x15allowExcessLinkMemory\"\xc6\x01\n" +
+	"\x14allow_critical_zones\x18\x03 \x01(\bR\x12allowCriticalZones\"\x8d\x01\n" +
 	"\x12ReplaceNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\x06R\x06nodeId\x120\n" +
-	"\x14allow_critical_zones\x18\x04 \x01(\bR\x12allowCriticalZones\x127\n" +
-	"\x18allow_excess_link_memory\x18\x05 \x01(\bR\x15allowExcessLinkMemory\"\x9c\x02\n" +
+	"\x14allow_critical_zones\x18\x04 \x01(\bR\x12allowCriticalZones\"\x9c\x02\n" +
 	"\x12MembershipResponse\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12\x12\n" +

@@ -13,8 +13,6 @@ import (
 	"net"
 	"net/url"
 	"slices"
-	"strings"
-	"sync"
 
 	"connectrpc.com/connect"
 
@@ -75,10 +73,6 @@ func (s *server) AddNodes(ctx context.Context, request *connect.Request[wqkvv1.A
 			return nil, err
 		}
 		response.Warning = describeAddedExposure(previous, clusterMap)
-		excess := findLinkExcess(clusterMap, newInfos)
-		if excess != nil {
-			response.Warning = joinWarnings(response.Warning, excess.describe())
-		}
 	}
 	response.MapVersion = clusterMap.Version
 	return connect.NewResponse(response), nil
@@ -162,28 +156,19 @@ func (s *server) checkReplicaLimit(ctx context.Context, current, next *placement
 	return "", fmt.Errorf("%w: add more nodes to its zone", err)
 }
 
-// departureRequest is a request to drain, remove or replace a node.
-type departureRequest interface {
-	GetNode() string
-	GetNodeId() uint64
-	GetAllowCriticalZones() bool
-	GetAllowExcessLinkMemory() bool
-}
-
-// checkDeparture judges next, in which the node of request has no replicas.
-func (s *server) checkDeparture(ctx context.Context, current, next *placement.Map, request departureRequest) (warning string, err error) {
-	name := request.GetNode()
-	limitWarning, limitError := s.checkReplicaLimit(ctx, current, next, name)
-	// A repair must always be possible.
-	isRepair := sync.OnceValue(func() bool { return s.isNodeFaulty(ctx, current, name) })
-	zoneWarning, zoneError := checkDepartureZones(current, next, name, func() bool { return request.GetAllowCriticalZones() || isRepair() })
-	fetchInfos := func(nodes []placement.Node) []*wqkvv1.NodeInfo { return s.fetchAnsweringInfos(ctx, nodes) }
-	linkWarning, linkError := checkDepartureLinkMemory(current, next, fetchInfos, func() bool { return request.GetAllowExcessLinkMemory() || isRepair() })
-	return joinWarnings(limitWarning, zoneWarning, linkWarning), cmp.Or(limitError, zoneError, linkError)
-}
-
-func joinWarnings(warnings ...string) string {
-	return strings.Join(slices.DeleteFunc(warnings, func(warning string) bool { return warning == "" }), "; ")
+// checkDeparture judges next, in which the node called departingName has no replicas.
+func (s *server) checkDeparture(ctx context.Context, current, next *placement.Map, departingName string, allowsCriticalZones bool) (warning string, err error) {
+	limitWarning, err := s.checkReplicaLimit(ctx, current, next, departingName)
+	if err != nil {
+		return "", err
+	}
+	zoneWarning, err := checkDepartureZones(current, next, departingName, func() bool {
+		return allowsCriticalZones || s.isNodeFaulty(ctx, current, departingName) // a repair must always be possible
+	})
+	if limitWarning != "" && zoneWarning != "" {
+		return limitWarning + "; " + zoneWarning, err
+	}
+	return cmp.Or(limitWarning, zoneWarning), err
 }
 
 func hasState(clusterMap *placement.Map, name string, state placement.NodeState) bool {
@@ -220,13 +205,12 @@ func findDepartingNode(clusterMap *placement.Map, name string, id quorum.NodeID)
 }
 
 func (s *server) DrainNode(ctx context.Context, request *connect.Request[wqkvv1.DrainNodeRequest]) (*membershipResponse, error) {
-	response, _, err := s.drainNode(ctx, request.Msg)
+	response, _, err := s.drainNode(ctx, request.Msg.Node, quorum.NodeID(request.Msg.NodeId), request.Msg.AllowCriticalZones)
 	return response, err
 }
 
 // drainNode also returns the node that it has found, which is draining or removed.
-func (s *server) drainNode(ctx context.Context, request departureRequest) (*membershipResponse, *placement.Node, error) {
-	name, id := request.GetNode(), quorum.NodeID(request.GetNodeId())
+func (s *server) drainNode(ctx context.Context, name string, id quorum.NodeID, allowsCriticalZones bool) (*membershipResponse, *placement.Node, error) {
 	var warning string
 	clusterMap, err := s.changeMap(ctx, func(current *placement.Map) (*placement.Map, error) {
 		departing, err := findDepartingNode(current, name, id)
@@ -239,7 +223,7 @@ func (s *server) drainNode(ctx context.Context, request departureRequest) (*memb
 		}
 		next, err := current.DrainNode(name)
 		if err == nil {
-			warning, err = s.checkDeparture(ctx, current, next, request)
+			warning, err = s.checkDeparture(ctx, current, next, name, allowsCriticalZones)
 		}
 		return next, err
 	})
@@ -258,7 +242,7 @@ func (s *server) drainNode(ctx context.Context, request departureRequest) (*memb
 // RemoveNode marks the node removed only when no vote table names it, because peers disconnect from a removed node.
 func (s *server) RemoveNode(ctx context.Context, request *connect.Request[wqkvv1.RemoveNodeRequest]) (*membershipResponse, error) {
 	name := request.Msg.Node
-	response, drained, err := s.drainNode(ctx, request.Msg)
+	response, drained, err := s.drainNode(ctx, name, quorum.NodeID(request.Msg.NodeId), request.Msg.AllowCriticalZones)
 	if err != nil || !response.Msg.Done || drained.State == placement.Removed {
 		return response, err
 	}
@@ -300,7 +284,7 @@ func (s *server) ReplaceNode(ctx context.Context, request *connect.Request[wqkvv
 		}
 		next, err := current.ReplaceNode(name, nodes[0])
 		if err == nil {
-			warning, err = s.checkDeparture(ctx, current, next, request.Msg)
+			warning, err = s.checkDeparture(ctx, current, next, name, request.Msg.AllowCriticalZones)
 		}
 		if err != nil {
 			return nil, err

@@ -38,7 +38,6 @@ func (c *Config) buildProcessInfo(bootID uint64, maxVersion protocol.Version) *w
 func (s *server) buildNodeInfo(clusterMap *placement.Map) *wqkvv1.NodeInfo {
 	info := s.config.buildProcessInfo(s.node.BootID(), s.getMaxVersion())
 	info.LogDamaged = s.node.HasLogDamage()
-	info.MemoryLimitBytes, _ = s.node.GetResourceLimits()
 	if clusterMap != nil {
 		info.Initialized, info.ClusterId = true, clusterMap.ClusterID
 		info.NodeId = uint64(s.node.GetID())

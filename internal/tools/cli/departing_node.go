@@ -17,7 +17,8 @@ import (
 type departingNode struct {
 	name string
 	id   uint64
-	layoutFlags
+	// allowsCriticalZones is the flag --allow-critical-zones.
+	allowsCriticalZones bool
 }
 
 func identifyDepartingNode(ctx context.Context, admin *failoverClient, name string) (departingNode, error) {
@@ -47,19 +48,13 @@ func callForNodeID[Request any](ctx context.Context, admin *failoverClient, meth
 
 func callDrainNode(ctx context.Context, admin *failoverClient, departing departingNode, _ []string) (*wqkvv1.MembershipResponse, error) {
 	return callForNodeID(ctx, admin, wqkvv1connect.AdminClient.DrainNode, departing.id, func(id uint64) *wqkvv1.DrainNodeRequest {
-		return &wqkvv1.DrainNodeRequest{
-			Node: departing.name, NodeId: id,
-			AllowCriticalZones: departing.allowsCriticalZones, AllowExcessLinkMemory: departing.allowsExcessLinkMemory,
-		}
+		return &wqkvv1.DrainNodeRequest{Node: departing.name, NodeId: id, AllowCriticalZones: departing.allowsCriticalZones}
 	})
 }
 
 func callRemoveNode(ctx context.Context, admin *failoverClient, departing departingNode, _ []string) (*wqkvv1.MembershipResponse, error) {
 	return callForNodeID(ctx, admin, wqkvv1connect.AdminClient.RemoveNode, departing.id, func(id uint64) *wqkvv1.RemoveNodeRequest {
-		return &wqkvv1.RemoveNodeRequest{
-			Node: departing.name, NodeId: id,
-			AllowCriticalZones: departing.allowsCriticalZones, AllowExcessLinkMemory: departing.allowsExcessLinkMemory,
-		}
+		return &wqkvv1.RemoveNodeRequest{Node: departing.name, NodeId: id, AllowCriticalZones: departing.allowsCriticalZones}
 	})
 }
 
@@ -68,10 +63,7 @@ func callReplaceNode(ctx context.Context, admin *failoverClient, departing depar
 		return nil, newUsageError("got %d addresses, expected 1", len(addresses))
 	}
 	response, err := callForNodeID(ctx, admin, wqkvv1connect.AdminClient.ReplaceNode, departing.id, func(id uint64) *wqkvv1.ReplaceNodeRequest {
-		return &wqkvv1.ReplaceNodeRequest{
-			Node: departing.name, NodeId: id, Address: addresses[0],
-			AllowCriticalZones: departing.allowsCriticalZones, AllowExcessLinkMemory: departing.allowsExcessLinkMemory,
-		}
+		return &wqkvv1.ReplaceNodeRequest{Node: departing.name, NodeId: id, AllowCriticalZones: departing.allowsCriticalZones, Address: addresses[0]}
 	})
 	if err == nil {
 		_, err = admin.admitDirectly(ctx, addresses)

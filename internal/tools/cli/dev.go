@@ -34,7 +34,6 @@ A node that exits is not restarted: run its command. Node logs are DIR/n1.log an
 	flags.IntVar(&config.ZoneCount, "zones", 0, "number of zones (default 1)")
 	flags.IntVar(&config.BasePort, "base-port", 0, fmt.Sprintf("port of n1; node i listens on base-port + i - 1 (default %d)", devcluster.DefaultBasePort))
 	startTimeout := flags.Duration("start-timeout", 5*time.Minute, "timeout for all shards to serve")
-	addLinkMemoryFlag(flags, &config.AllowsExcessLinkMemory)
 	buildSettings := addClusterSettingsFlags(command)
 	serverConfig := server.DefaultConfig()
 	tuning := newTuningFlags(&serverConfig)

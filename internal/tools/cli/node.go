@@ -64,9 +64,9 @@ func addMembershipAction(command *cobra.Command, doneMessage string, call member
 	command.Long = command.Short + ".\nThe moves go on if the command is interrupted; repeat it to finish the change."
 	flags := addClientFlags(command)
 	skipsWait := command.Flags().Bool("no-wait", false, "return once the moves have started")
-	var layout layoutFlags
+	var allowsCriticalZones bool
 	if command.Name() != "add" {
-		layout.addTo(command.Flags())
+		command.Flags().BoolVar(&allowsCriticalZones, "allow-critical-zones", false, "proceed although fewer shards would survive the loss of a zone; a faulty node leaves without it")
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ctx := command.Context()
@@ -84,7 +84,7 @@ func addMembershipAction(command *cobra.Command, doneMessage string, call member
 			if departing, err = identifyDepartingNode(ctx, admin, name); err != nil {
 				return err
 			}
-			departing.layoutFlags = layout
+			departing.allowsCriticalZones = allowsCriticalZones
 		}
 		response, err := call(ctx, admin, departing, addresses)
 		if err != nil {

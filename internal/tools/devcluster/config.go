@@ -46,8 +46,6 @@ type Config struct {
 	// BasePort is the port of n1. Node i listens on BasePort + i - 1.
 	BasePort int
 	Settings *wqkvv1.ClusterSettings
-	// AllowsExcessLinkMemory accepts more shards than init would for the nodes' memory.
-	AllowsExcessLinkMemory bool
 	// ServerArguments are appended to every node's command, so they override its other flags.
 	ServerArguments []string
 	// WaitForEqualVotes is for nodes that do not move votes. They replace the weighted tables

@@ -52,13 +52,7 @@ func (c *Cluster) initializeCluster(ctx context.Context) error {
 	statusRequest := &wqkvv1.GetClusterStatusRequest{IncludeShards: c.config.WaitForEqualVotes && !c.layout.IsInitialized}
 	if !c.layout.IsInitialized {
 		c.reportProgress("initializing the cluster")
-		_, err := admins[0].Init(ctx, connect.NewRequest(request))
-		if c.config.AllowsExcessLinkMemory && connect.CodeOf(err) == connect.CodeInvalidArgument {
-			// The first call omits the field, which an earlier release refuses.
-			request.AllowExcessLinkMemory = true
-			_, err = admins[0].Init(ctx, connect.NewRequest(request))
-		}
-		if err != nil {
+		if _, err := admins[0].Init(ctx, connect.NewRequest(request)); err != nil {
 			return fmt.Errorf("initialize the cluster: %w", err)
 		}
 		c.layout.IsInitialized = true
