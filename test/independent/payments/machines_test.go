@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -260,6 +261,37 @@ func TestPowerLosses(t *testing.T) {
 		f.verifyUnderFaults(f.listPowerFaults(), 3)
 		f.verifySalvage()
 		f.requireLostSectors()
+	})
+}
+
+// rollBackToPlannedShutdown returns a node from the image of its graceful shutdown, beside the nodes that witnessed it.
+// In between, the node runs with the other nodes alone, and sometimes first with the witnesses.
+func (f *machineFaults) rollBackToPlannedShutdown() {
+	const servingTime = 7 * time.Second // Longer than --recovery-timeout.
+	absent, others := f.splitMembers()
+	victim, witnesses := others[:1], others[1:]
+	cluster.KillNodes(absent)
+	time.Sleep(f.drawDuration(4 * time.Second))
+	cluster.Stop(syscall.SIGTERM, victim[0].Process)
+	f.cutPower(victim)
+	image := victim[0].Machine.Image
+	if f.random.IntN(2) == 0 {
+		f.requireNoError(cluster.StartNodes(others))
+		time.Sleep(servingTime)
+	}
+	cluster.PauseNodes(witnesses)
+	f.requireNoError(cluster.StartNodes(slices.Concat(absent, victim)))
+	time.Sleep(servingTime)
+	cluster.KillNodes(absent)
+	f.cutPower(victim)
+	victim[0].Machine.Image = image
+	f.requireNoError(cluster.StartNodes(others))
+	time.Sleep(servingTime)
+}
+
+func TestPowerLossesAfterPlannedShutdowns(t *testing.T) {
+	runWithMachines(t, 0, func(f *machineFaults) {
+		f.verifyUnderFaults(slices.Repeat([]func(){f.rollBackToPlannedShutdown}, 4))
 	})
 }
 
