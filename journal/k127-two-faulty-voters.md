@@ -37,6 +37,6 @@ The estimate had assumed that an observed voter is no clone. The exact check ref
 | Two reboots beside a stalled and a dead voter | Necessary for the same reason, also without the stall |
 | Beside a dead voter, the disk has failed, or the stalled replica needs a state copy or has 64 MiB unflushed | It cannot take the entry. This is not proved necessary |
 
-**Cost.** A process that restarts with volatile replies unflushed counts as rebooted. The check takes up to 4,095 steps, and runs only if rule C has refused.
+**Cost.** A process that restarts with volatile replies unflushed counts as rebooted. The check takes up to 4,095 steps per table, and runs only if rule C has refused.
 
 **Tests.** `quorum/stalled_voters_test.go`, `engine/two_faulty_voters_test.go`, `replica/volatile_reply_test.go`, six mutants, and a fault of the simulator on every 40th seed. On real processes 32 of 32 keys take a write in both cases.

@@ -12,6 +12,6 @@ That holds with equal votes, and in every table that tolerates the loss of any m
 
 **Rejected.** To make rule C distrust members that are not recovering, since a replaced process is one. That would stop the recovery of one rebooted node beside a dead one, which is far more common.
 
-**Cost.** After a power loss, a shard with such a table waits for a voter whose disk is stalled, if the other voters need it under rule C.
+**Cost.** After a power loss, a shard with such a table waits for a voter whose disk is stalled, if the other voters need it under rule C. [A later fix](k448-two-recoveries-in-reduced-table.md#k357-a-power-loss-and-a-stalled-voter-in-a-reduced-table) ended that wait.
 
 **Tests.** `TestObservationNeedsWriteVotesBesideReplacedProcesses`, with a mutant.

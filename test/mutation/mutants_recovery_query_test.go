@@ -59,12 +59,12 @@ func init() {
 		},
 		{
 			name: "observation_ignores_votes_of_replaced_processes", file: "core/quorum/stalled_voters.go",
-			original: " && t.blocksLaterQuorums(replies, missing, 0)", replacement: "",
+			original: " && t.blocksLaterQuorums(replies, observed, 0)", replacement: "",
 			testPackage: "core/replica", testName: "TestObservationNeedsWriteVotesBesideReplacedProcesses",
 		},
 		{
 			name: "observed_voters_are_not_absent", file: "core/quorum/voters.go",
-			original: "missing|replies.Lost", replacement: "missing&^replies.Observed|replies.Lost",
+			original: "absent := ^replies.Accepted", replacement: "absent := ^replies.Accepted &^ replies.Observed",
 			testPackage: "core/engine", testName: "TestObservedOldDiskBesideDeadVoterHidesNoWrite",
 		},
 	}...)

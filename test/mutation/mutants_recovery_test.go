@@ -4,12 +4,12 @@ func init() {
 	mutants = append(mutants, []mutant{
 		{
 			name: "rule_c_ignores_verification", file: "core/quorum/voters.go",
-			original: "replies.Recovering&^replies.Verified, t.maxOldDisks", replacement: "0, t.maxOldDisks",
+			original: "unverified := replies.Recovering &^ replies.Verified", replacement: "var unverified Set",
 			testPackage: "core/engine", testName: "TestUnverifiedDiskWaitsForVoterThatMayHaveNewerWrite",
 		},
 		{
 			name: "rule_c_forgets_lost_members", file: "core/quorum/voters.go",
-			original: "missing|replies.Lost", replacement: "missing",
+			original: "^replies.Accepted | replies.Lost", replacement: "^replies.Accepted",
 			testPackage: "core/quorum", testName: "TestQuorumWithSilentMembersSurvivesAnyOneOldDisk",
 		},
 		{

@@ -24,6 +24,29 @@ func (s *simulation) countBlockingReboots(shard *modelShard) (count int) {
 	return count
 }
 
+// countBlockingPlannedReboots is countBlockingReboots for members that write a shutdown record where they can.
+func (s *simulation) countBlockingPlannedReboots(shard *modelShard) (count int) {
+	voters := quorum.NewVoters(shard.Table)
+	var running, absent quorum.Set
+	for index, node := range voters.Nodes {
+		if s.isRunning(node) {
+			running = running.With(index)
+		} else {
+			absent = absent.With(index)
+		}
+	}
+	for index := range voters.Nodes {
+		rebooted := quorum.Set(0).With(index) & running
+		replies := quorum.Replies{Accepted: running, Recovering: rebooted, Silent: absent, Records: &quorum.ShutdownRecords{Valid: rebooted}}
+		replies.Records.Witnesses[index] = voters.SelectWitnesses(index, absent)
+		if replies.Records.Witnesses[index] != 0 {
+			replies.Recorded = rebooted
+		}
+		count += countIf(!voters.HasQuorum(quorum.Write, replies))
+	}
+	return count
+}
+
 func TestRebootBesideDeadMinorityNeedsNoOperator(t *testing.T) {
 	for replicaCount := 5; replicaCount <= 7; replicaCount++ {
 		for _, interval := range []time.Duration{0, 20 * time.Second} {

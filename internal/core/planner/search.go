@@ -20,7 +20,7 @@ const (
 	marginDeficit
 	// needsSlowVoter is 1 if no write quorum consists of fast members.
 	needsSlowVoter
-	// blocksReboot is 1 if R is below findRebootReadThreshold.
+	// blocksReboot is 1 if a reboot would make the shard wait for the voters that are down.
 	blocksReboot
 	downVotes
 	// probationPromotions ranks below the criteria that restore availability,
@@ -55,8 +55,11 @@ func (s *score) weakensPolicy(current *score) bool {
 // voteShape gives heavyVotes to heavyCount voters, and one vote to the other voters.
 type voteShape struct{ heavyCount, heavyVotes int }
 
-// The first two shapes are all that the default policy can select; the others serve lowered limits.
+// The default policy needs only the first two shapes and rebootShapes; the others serve lowered limits.
 var voteShapes = []voteShape{{0, 1}, {1, 2}, {2, 2}, {3, 2}, {1, 3}, {2, 3}, {3, 3}, {1, 4}, {2, 4}}
+
+// rebootShapes let the running voters outweigh those that are down together with a rebooted one, as quorum rule C requires.
+var rebootShapes = []voteShape{{3, 2}, {4, 2}}
 
 // tableSearch chooses the votes of a fixed list of members.
 type tableSearch struct {
@@ -101,6 +104,29 @@ func (s *tableSearch) findRebootReadThreshold(table quorum.Table) int {
 	return 0
 }
 
+// isBlockedByReboot reports that some voter would not recover from a reboot without the voters that are down.
+func (s *tableSearch) isBlockedByReboot(table quorum.Table) bool {
+	var absent quorum.Set
+	absentVotes := 0
+	for index, entry := range table.Members {
+		if s.members[index].class == classDown {
+			absent = absent.With(index)
+			absentVotes += entry.Votes
+		}
+	}
+	if !s.weighted || absentVotes == 0 {
+		return false
+	}
+	voters := quorum.NewVoters(table)
+	for index := range table.Members {
+		replies := quorum.Replies{Accepted: ^absent, Recovering: quorum.Set(0).With(index), Silent: absent}
+		if !absent.Has(index) && !voters.HasQuorum(quorum.Write, replies) {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *tableSearch) scoreTable(table quorum.Table, limits policy) score {
 	var result score
 	var zones [quorum.MaxMembers]string
@@ -128,7 +154,7 @@ func (s *tableSearch) scoreTable(table quorum.Table, limits policy) score {
 	result[minorityReads] = countIf(table.ReadThreshold < computeMinReadThreshold(table, limits))
 	result[marginDeficit] = max(limits.failureMargin-margin, 0)
 	result[zoneViolation] = countIf(findCriticalZone(table, zones[:len(s.members)], s.zoneScope) >= 0)
-	result[blocksReboot] = countIf(table.ReadThreshold < s.findRebootReadThreshold(table))
+	result[blocksReboot] = countIf(s.isBlockedByReboot(table))
 	result[needsSlowVoter] = countIf(fastVotes < table.WriteThreshold)
 	result[totalVotes], result[heaviestVotes] = table.SumVotes(), maxVotes
 	if s.weighted {
@@ -163,6 +189,9 @@ func (s *tableSearch) searchTables(heavyOrder []int) (best quorum.Table, bestSco
 		shapes = shapes[:1]
 	} else if s.settings.MinWriteCopies == 0 && s.settings.FailureMargin == 0 {
 		shapes = shapes[:2]
+		if countMembers(s.members, func(m *member) bool { return m.class == classDown }) > 1 {
+			shapes = append(shapes[:2:2], rebootShapes...)
+		}
 	}
 	demotable := 0
 	for index := range s.members {

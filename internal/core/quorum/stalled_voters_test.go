@@ -13,7 +13,7 @@ const (
 )
 
 func buildCommitReplies(memberCount, combination int) (replies Replies) {
-	replies.HasScopedTrust = true
+	replies.HasScopedTrust, replies.HasIntersectingRecoveries = true, true
 	for index := range memberCount {
 		switch combination % partCount {
 		case currentPart:
@@ -53,7 +53,7 @@ func findLaterQuorum(voters *Voters, commit Replies) (later Replies, isFound boo
 }
 
 func TestCommitBesideStalledVotersMeetsEveryLaterQuorum(t *testing.T) {
-	for _, votes := range [][]int{{1, 1, 1, 1, 1}, {1, 1, 1, 1, 0}, {2, 1, 1, 1, 1, 1}, {1, 1, 1, 1, 1, 1}, {1, 1, 1, 1, 1, 1, 1}, {1, 1, 1, 1, 1, 1, 0}} {
+	for _, votes := range [][]int{{1, 1, 1, 1, 1}, {1, 1, 1, 1, 0}, {2, 1, 1, 1, 1, 1}, {1, 1, 1, 1, 1, 1}, {1, 1, 1, 1, 1, 1, 1}, {1, 1, 1, 1, 1, 1, 0}, {1, 1, 1, 1, 1, 0}} {
 		var table Table
 		combinationCount := 1
 		for index, memberVotes := range votes {
@@ -67,7 +67,8 @@ func TestCommitBesideStalledVotersMeetsEveryLaterQuorum(t *testing.T) {
 			commit := buildCommitReplies(len(votes), combination)
 			flushed := commit
 			flushed.Observed, flushed.Volatile = 0, 0
-			if !voters.HasQuorum(Write, commit) || voters.HasQuorum(Write, flushed) {
+			// The plain rules ignore how a member without a flush has replied, so one combination stands for the others.
+			if !voters.HasQuorum(Write, commit) || commit != flushed && voters.HasQuorum(Write, flushed) {
 				continue
 			}
 			checkedCount++
@@ -76,7 +77,7 @@ func TestCommitBesideStalledVotersMeetsEveryLaterQuorum(t *testing.T) {
 				break
 			}
 		}
-		t.Logf("votes %v: %d commits need a stalled voter", votes, checkedCount)
+		t.Logf("votes %v: %d commits", votes, checkedCount)
 	}
 }
 
@@ -96,6 +97,17 @@ func TestRebootCommitsBesideTwoFaultyVoters(t *testing.T) {
 		testCase.replies.Accepted, testCase.replies.Silent = 0b111, 0b11000
 		if hasQuorum := voters.HasQuorum(Write, testCase.replies); hasQuorum != testCase.expectedQuorum {
 			t.Errorf("%s: HasQuorum is %t, expected %t", name, hasQuorum, testCase.expectedQuorum)
+		}
+	}
+}
+
+// Members 1 and 2 may be clones, whose originals an earlier release lets serve with the observed member 3.
+func TestObservationInReducedTableNeedsVersion6(t *testing.T) {
+	voters := NewVoters(Table{Members: []Member{{1, 1}, {2, 1}, {3, 1}, {4, 1}, {5, 0}}, ReadThreshold: 3, WriteThreshold: 3})
+	for _, isVersion6 := range []bool{false, true} {
+		replies := Replies{Accepted: 0b10111, Recovering: 0b10111, Silent: 0b1000, Observed: 0b1000, HasScopedTrust: true, HasIntersectingRecoveries: isVersion6}
+		if hasQuorum := voters.HasQuorum(Write, replies); hasQuorum != isVersion6 {
+			t.Errorf("HasQuorum is %t, expected %t", hasQuorum, isVersion6)
 		}
 	}
 }

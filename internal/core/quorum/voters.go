@@ -60,6 +60,8 @@ type Replies struct {
 	Volatile Set
 	// HasScopedTrust is true if no node runs a release in which a trust command verifies a disk.
 	HasScopedTrust bool
+	// HasIntersectingRecoveries is true if every node applies intersectsOtherRecoveries.
+	HasIntersectingRecoveries bool
 	// Trusted members replied from the incarnation that received the same trust command as the coordinator.
 	Trusted Set
 	// Recorded members have a shutdown record. Records is nil if the coordinator knows none of those.
@@ -102,6 +104,8 @@ type indexedTable struct {
 	storedReadThreshold int
 	// maxOldDisks is the largest minority of the members, and at least 1.
 	maxOldDisks int
+	// members includes those without votes. tieBreaker is the first of those, or else the first member.
+	members, tieBreaker Set
 }
 
 // NewVoters combines up to two tables. Tables without members are skipped.
@@ -120,8 +124,12 @@ func NewVoters(tables ...Table) Voters {
 			if !slices.Contains(voters.Nodes, member.Node) {
 				voters.Nodes = append(voters.Nodes, member.Node)
 			}
+			index := slices.Index(voters.Nodes, member.Node)
+			indexed.members = indexed.members.With(index)
+			if indexed.tieBreaker == 0 || member.Votes == 0 && indexed.tieBreaker&indexed.withVotes != 0 {
+				indexed.tieBreaker = Set(0).With(index)
+			}
 			if member.Votes > 0 {
-				index := slices.Index(voters.Nodes, member.Node)
 				indexed.votes[index] = uint8(member.Votes)
 				indexed.withVotes = indexed.withVotes.With(index)
 			}
@@ -195,7 +203,9 @@ func (t *indexedTable) hasQuorum(kind Kind, replies Replies) bool {
 	if t.sumVotes(counted) < threshold {
 		return false
 	}
-	return t.toleratesOldDisks(kind, missing|replies.Lost, replies.Recovering&^replies.Verified, t.maxOldDisks) ||
+	absent := ^replies.Accepted | replies.Lost
+	unverified := replies.Recovering &^ replies.Verified
+	return t.toleratesOldDisks(kind, absent, unverified, t.maxOldDisks) && t.intersectsOtherRecoveries(^absent, unverified) ||
 		kind == Write && t.hasQuorumBesideStalledVoters(replies, missing)
 }
 
@@ -208,6 +218,15 @@ func (t *indexedTable) toleratesOldDisks(kind Kind, absent, unverified Set, oldD
 		limit = min(limit, t.storedReadThreshold)
 	}
 	return t.sumVotes(absent)+t.sumLargestVotes(unverified&^absent, oldDiskCount) < limit
+}
+
+// intersectsOtherRecoveries reports that the absent members and a minority of the unverified ones have at most half the votes,
+// and half only without the tie breaker. Two quorums with unverified members could otherwise share nothing but the
+// clones of one and the old disks of the other. With an odd sum of votes and the lowest W, toleratesOldDisks implies this.
+func (t *indexedTable) intersectsOtherRecoveries(present, unverified Set) bool {
+	unverifiedVotes := t.sumLargestVotes(unverified&present, t.maxOldDisks)
+	doubtfulVotes, totalVotes := t.sumVotes(^present)+unverifiedVotes, t.sumVotes(t.withVotes)
+	return unverifiedVotes == 0 || 2*doubtfulVotes < totalVotes || 2*doubtfulVotes == totalVotes && t.tieBreaker&present&^unverified != 0
 }
 
 // sumLargestVotes returns the votes of the count members of set that have the most.

@@ -70,9 +70,12 @@ func hasQuorumNaively(table Table, kind Kind, states map[NodeID]memberState) boo
 		}
 	}
 	doubtfulVotes := oldVotes + missingVotes + lostVotes
+	tieBreaker := states[table.Members[max(slices.IndexFunc(table.Members, func(member Member) bool { return member.Votes == 0 }), 0)].Node]
+	breaksTie := tieBreaker.accepted && tieBreaker.flags&Lost == 0 && tieBreaker.flags&(Recovering|Verified) != Recovering
+	hasMajority := oldVotes == 0 || 2*doubtfulVotes < table.SumVotes() || 2*doubtfulVotes == table.SumVotes() && breaksTie
 	return normalVotes >= threshold || allAccepted && lostVotes < table.WriteThreshold ||
 		allButSilentAccepted && vouchedVotes >= threshold ||
-		allButSilentAccepted && trustedVotes >= threshold && doubtfulVotes < table.WriteThreshold && (kind == Read || doubtfulVotes < table.ReadThreshold)
+		allButSilentAccepted && trustedVotes >= threshold && hasMajority && doubtfulVotes < table.WriteThreshold && (kind == Read || doubtfulVotes < table.ReadThreshold)
 }
 
 func TestHasQuorumMatchesNaiveVersion(t *testing.T) {
@@ -142,7 +145,7 @@ func TestNoMinorityIsOnlyAReadQuorum(t *testing.T) {
 // With rule C in use, every write quorum has a member that replied, has not lost state, and is not the one old disk.
 func TestQuorumWithSilentMembersSurvivesAnyOneOldDisk(t *testing.T) {
 	random, quorumCount := rand.New(rand.NewPCG(4, 4)), 0
-	for range 20_000 {
+	for range 40_000 {
 		voters, kind := NewVoters(drawTable(random)), Kind(random.IntN(2))
 		replies := Replies{Silent: ^Set(0)}
 		for index := range voters.Nodes {

@@ -71,6 +71,7 @@ func (m *membership) findPeer(node quorum.NodeID) *peer {
 // completeReplies adds what the flags do not carry. getBootID selects the boot ID of a member's reply.
 func (r *Replica) completeReplies(replies *quorum.Replies, getBootID func(*peer) uint64) {
 	replies.HasScopedTrust = r.env.ProtocolVersion >= protocol.Version5
+	replies.HasIntersectingRecoveries = r.env.ProtocolVersion >= protocol.Version6
 	if replies.Recorded != 0 {
 		r.addShutdownRecords(replies, getBootID)
 	}
