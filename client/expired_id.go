@@ -14,6 +14,11 @@ import (
 // replacementIDLead leaves a minute of command.MaxRequestIDLead for the error of this machine's clock.
 const replacementIDLead = command.MaxRequestIDLead - time.Minute
 
+// canReplaceID is false for a hold. If a restore lost it, its resend at the date of the new ID would pass for a first send, and get a second timeout.
+func (w *preparedWrite) canReplaceID() bool {
+	return w.needsRequestID && w.Transfer.HoldTimeoutMs == 0
+}
+
 func (c *Client) newReplacementID() command.RequestID {
 	id := command.BuildRequestID(time.Now().Add(replacementIDLead).UnixMilli(), rand.Uint64(), rand.Uint64())
 	return id.ConvertFor(c.router.GetMap().ProtocolVersion)

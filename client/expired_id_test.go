@@ -44,6 +44,15 @@ func TestOnlyGeneratedRequestIDIsReplacedWhenExpired(t *testing.T) {
 	expectError(t, <-startUpdate(t.Context(), c, increment), client.ErrFailedPrecondition)
 }
 
+func TestRequestIDOfHoldIsNotReplaced(t *testing.T) {
+	cluster, c := startCluster(t)
+	addDirectly(cluster, 100)
+	expireRequestIDs(cluster, 8*time.Minute)
+	_, err := c.Hold(t.Context(), client.TransferRequest{From: testKey, To: "shop", Amount: 1, HoldTimeout: time.Hour})
+	expectError(t, err, client.ErrFailedPrecondition)
+	expectValue(t, c, "100")
+}
+
 func TestRequestIDOfUncertainWriteIsNotReplaced(t *testing.T) {
 	cluster, c := startCluster(t)
 	addDirectly(cluster, 100)

@@ -34,7 +34,7 @@ Writes with idempotency keys are not affected. A horizon that rose before versio
 ## Request IDs that the Go client generates
 
 The proof needs an ID that may have been sent before. One that the client has just generated was not, and the router reports `expired` only if none of its attempts was uncertain.
-So the synchronous writes and `Update` then continue once under a new ID that is dated 9 minutes ahead. That passes the refused range if it ends within that time, which covers a whole jump of up to 19 minutes at the default retention.
+So the synchronous writes [other than `Hold`](k455-replaced-id-of-lost-hold.md), and `Update`, then continue once under a new ID that is dated 9 minutes ahead. That passes the refused range if it ends within that time, which covers a whole jump of up to 19 minutes at the default retention.
 
 | Not built | Why |
 |---|---|
