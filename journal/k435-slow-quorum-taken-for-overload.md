@@ -29,3 +29,5 @@ Seven nodes and one Go client, one run each on a shared host. The delay of all n
 **Remains.** A sudden delay still closes the window until the router has seen a second of slow results, and the window then takes some seconds to grow.
 
 **Tests.** `TestSlowQuorumWithinTheTimeoutIsNoLastingOverload` and `TestSlowNetworkRefusesNoWriteWithAShortTimeout`, each with a mutant.
+
+[K450](k450-lateness-is-no-overload.md) has replaced the routers' part of this fix: they no longer count lateness.

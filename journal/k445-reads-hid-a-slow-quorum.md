@@ -17,3 +17,5 @@ Two runs of each build on a shared host, with 80% reads beyond the capacity and 
 **Remains.** A router that mixes short and long timeouts counts the writes of both.
 
 **Test.** `TestFastReadsDoNotHideASlowQuorum`, and its mutant.
+
+[K450](k450-lateness-is-no-overload.md) has replaced this fix: routers no longer count lateness.

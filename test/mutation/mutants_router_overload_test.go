@@ -6,7 +6,7 @@ func init() {
 		{name: "router_has_no_node_window", file: window, original: "case 2*w.markCount > w.resultCount:", replacement: "case false:", testName: "TestExcessOverManyShardsIsRefusedAtOnceAndNotSent"},
 		{name: "node_window_follows_any_mark", file: window, original: "2*w.markCount > w.resultCount", replacement: "w.markCount > 0", testName: "TestMarksOnAMinorityOfResultsLeaveTheNodeWindowOpen"},
 		{name: "refusal_pauses_no_permit", file: window, original: "w.pausedCount++", testName: "TestFullNodeGetsFewRequests"},
-		{name: "node_window_ignores_late_answers", file: node, original: "a.timeoutCount++", testName: "TestLateAnswersCloseTheWindowOfANodeThatDoesNotMark"},
+		{name: "node_window_ignores_late_answers", file: node, original: "a.timeoutCount++", testName: "TestMarksOnLateAnswersCloseTheWindow"},
 		{name: "node_window_stays_closed", file: node, original: "isStale || conn.getHealth()", replacement: "conn.getHealth()", testName: "TestSlowQuorumAfterMarksRefusesNothing"},
 		{name: "settling_waits_for_node_window", file: node, original: " && !request.Kind.IsSettling()", testName: "TestBegunWorkAndOtherCallersPassAFullNodeQueue"},
 		{name: "refused_burst_fills_node_queue", file: node, original: "a.acceptsAllUntil = now + burstMeasurementDelay", testName: "TestWorkBehindARefusedBurstIsNotRefused"},

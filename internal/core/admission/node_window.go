@@ -32,7 +32,7 @@ const (
 	SignalMark
 	// SignalRefusal is a refusal for overload.
 	SignalRefusal
-	// SignalLate is an answer that came after its caller's deadline.
+	// SignalLate is a mark or a refusal that came after its caller's deadline.
 	SignalLate
 )
 

@@ -3,10 +3,10 @@ package core
 // New work needs a permit of its leader's node too, after that of its lane, and otherwise waits in the node's queue.
 // Work that was begun, such as credits, settling requests and uncertain writes, needs none. The queue takes
 // a burst. Once that has overflowed, the node is overloaded, and Submit refuses what would wait for long.
-// journal/k330-router-overload.md has the measurements.
+// Only the node's marks and refusals are signs of load. Latency is none: a slow network or disk raises it too, and fewer
+// requests would not be faster. journal/k330-router-overload.md and journal/k450-lateness-is-no-overload.md have the measurements.
 
 import (
-	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,10 +40,8 @@ type nodeAdmission struct {
 	// acceptsAllUntil follows the return of a burst that the node has refused in part, before its throughput is known.
 	acceptsAllUntil time.Duration
 	// timeoutCount attempts have outlived their callers, the latest at timedOutAt, and are still unanswered.
-	timeoutCount                    int
-	timedOutAt, answeredLateAt      time.Duration
-	minReadLatency, minWriteLatency time.Duration
-	slowQuorum                      slowQuorumDetector
+	timeoutCount int
+	timedOutAt   time.Duration
 	// refusedAt is when the queue last refused an operation.
 	refusedAt   atomicDuration
 	retryTokens int
@@ -248,10 +246,6 @@ func (s *Session) noteResult(op *operation, result *command.Result, sentAt, now 
 	a := &s.admission
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.slowQuorum.addResult(op.isRead, signal == admission.SignalNone && now-sentAt > (op.deadline-op.startedAt)/2, now)
-	if signal != admission.SignalRefusal && !a.slowQuorum.isSlow && a.checkLatency(op, now-sentAt, now) {
-		signal = admission.SignalMark
-	}
 	if signal == admission.SignalRefusal && a.window.IsOpen() {
 		a.acceptsAllUntil = now + burstMeasurementDelay
 	}
@@ -263,23 +257,6 @@ func (s *Session) noteResult(op *operation, result *command.Result, sentAt, now 
 		a.window.ReleasePermit()
 		op.nodePermit = nodePermit{}
 	}
-}
-
-// checkLatency reports that a node which has lately answered after deadlines took much of the timeout of op, and far longer than
-// it can. A node marks by its own queue, which is too long for short timeouts. It requires the mutex.
-func (a *nodeAdmission) checkLatency(op *operation, latency, now time.Duration) (isTooLong bool) {
-	shortest := &a.minWriteLatency
-	if op.isRead {
-		shortest = &a.minReadLatency
-	}
-	*shortest = min(cmp.Or(*shortest, latency), latency)
-	if now-a.answeredLateAt > maxPermitLifetime {
-		return false
-	}
-	if a.isOverloaded(now) {
-		a.answeredLateAt = now // the answers would be late again as soon as the window had grown
-	}
-	return latency > (op.deadline-op.startedAt)/2 && latency > *shortest*slowLatencyFactor
 }
 
 // noteSignal requires the mutex.
@@ -316,9 +293,7 @@ func (a *nodeAdmission) noteLateResult(result *command.Result, now time.Duration
 		return // a hedge has won
 	}
 	a.timeoutCount--
-	a.slowQuorum.addLateResult(now)
-	if result.Status.IsDefinite() && !a.slowQuorum.isSlow || isOverloadRefusal(result) {
-		a.answeredLateAt = now
+	if isCongested(result) {
 		a.noteSignal(admission.SignalLate, now-admission.Interval, now) // the send time is lost
 	}
 }

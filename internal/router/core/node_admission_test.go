@@ -19,12 +19,11 @@ type nodeFixture struct {
 	serviceTime, maxWait, idleAt time.Duration
 	// extraLatency is added to each answer, and causes no mark.
 	extraLatency time.Duration
-	marksResults bool
 	refusalCount int
 }
 
 func newNodeFixture(t *testing.T) *nodeFixture {
-	f := &nodeFixture{fixture: newFixtureWithShards(t, 6, 2400), serviceTime: time.Millisecond, maxWait: 200 * time.Millisecond, marksResults: true}
+	f := &nodeFixture{fixture: newFixtureWithShards(t, 6, 2400), serviceTime: time.Millisecond, maxWait: 200 * time.Millisecond}
 	f.leader = f.links[0]
 	leaderID := f.leader.conn.session.id
 	for index, shard := range f.clusterMap.Shards {
@@ -47,7 +46,7 @@ func newNodeFixture(t *testing.T) *nodeFixture {
 			return buildQueueFullResult()
 		}
 		f.idleAt = f.now + wait + f.serviceTime
-		return &command.Result{IsCongested: f.marksResults && wait > admission.TargetDelay}
+		return &command.Result{IsCongested: wait > admission.TargetDelay}
 	}
 	f.leader.drawLatency = func(request *command.SessionRequest, result *command.Result) time.Duration {
 		if request.Flags&command.SessionPing != 0 || result.Status != command.StatusOK {
@@ -122,10 +121,10 @@ func TestExcessOverManyShardsIsRefusedAtOnceAndNotSent(t *testing.T) {
 	}
 }
 
-func TestLateAnswersCloseTheWindowOfANodeThatDoesNotMark(t *testing.T) {
+func TestMarksOnLateAnswersCloseTheWindow(t *testing.T) {
 	const timeout = 150 * time.Millisecond
 	f := newNodeFixture(t)
-	f.marksResults = false
+	f.idleAt = f.now + 2*timeout // no answer of an open window arrives before its deadline
 	f.maxWait = time.Hour
 	f.offerAdds(4*stepDuration, 3*time.Second, timeout)
 	if totals := f.offerAdds(4*stepDuration, 3*time.Second, timeout); totals.counts[command.StatusOK] < 2700 || totals.counts[command.StatusUnknown] > 100 {

@@ -21,20 +21,23 @@ func TestSlowQuorumWithinTheTimeoutIsNoLastingOverload(t *testing.T) {
 	f.expectOnlySuccesses(totals, 1000)
 }
 
-// K445: only the writes wait for slow disks, and they were a minority of the results.
-func TestFastReadsDoNotHideASlowQuorum(t *testing.T) {
-	const timeout, interval, readsPerWrite = 250 * time.Millisecond, 2 * time.Millisecond, 4
-	f := newNodeFixture(t)
+// setFlushLatency gives the leader unlimited capacity. A write joins the next flush, whose answers arrive together.
+func (f *nodeFixture) setFlushLatency(flushLatency time.Duration) {
 	f.serviceTime = 0
-	var flushLatency time.Duration
 	f.leader.drawLatency = func(request *command.SessionRequest, _ *command.Result) time.Duration {
 		if request.Flags&command.SessionPing != 0 || command.PeekKind(request.Body).IsRead() {
 			return time.Millisecond
 		}
-		return 2*flushLatency - f.now%flushLatency // a write joins the next flush, whose answers arrive together
+		return 2*flushLatency - f.now%flushLatency
 	}
+}
+
+// K445: only the writes wait for slow disks, and they were a minority of the results.
+func TestFastReadsDoNotHideASlowQuorum(t *testing.T) {
+	const timeout, interval, readsPerWrite = 250 * time.Millisecond, 2 * time.Millisecond, 4
+	f := newNodeFixture(t)
 	offerLoad := func(latency, duration time.Duration) *loadTotals {
-		flushLatency = latency
+		f.setFlushLatency(latency)
 		totals := newLoadTotals()
 		for range duration / interval {
 			f.submitToNextShard(buildAdd(), Options{Timeout: timeout, CanRelay: true}, totals)
@@ -51,4 +54,28 @@ func TestFastReadsDoNotHideASlowQuorum(t *testing.T) {
 	totals := offerLoad(100*time.Millisecond, 2*time.Second)
 	f.runFor(timeout)
 	f.expectOnlySuccesses(totals, 1000*(1+readsPerWrite))
+}
+
+// K450: the writes take 100 to 200 ms, so all, some or none of those with the short timeout are answered after their deadline.
+func TestSlowDisksCauseNoRefusalWithAnyMixOfTimeouts(t *testing.T) {
+	const interval, longTimeout, duration = 2 * time.Millisecond, 5 * time.Second, 3 * time.Second
+	for _, shortTimeout := range []time.Duration{90 * time.Millisecond, 150 * time.Millisecond, 190 * time.Millisecond, 300 * time.Millisecond} {
+		f := newNodeFixture(t)
+		f.offerAdds(interval, time.Second, shortTimeout)
+		short, long := newLoadTotals(), newLoadTotals()
+		for index := range duration / interval {
+			f.setFlushLatency(100 * time.Millisecond)
+			if index < 100 {
+				f.setFlushLatency(200 * time.Millisecond)
+			}
+			f.submitToNextShard(buildAdd(), Options{Caller: 1, Timeout: shortTimeout, CanRelay: true}, short)
+			f.submitToNextShard(buildAdd(), Options{Caller: 2, Timeout: longTimeout, CanRelay: true}, long)
+			f.runFor(interval)
+		}
+		f.runFor(longTimeout)
+		f.expectOnlySuccesses(long, int(duration/interval))
+		if short.counts[command.StatusExhausted] > 0 || long.slowestCompletion > 402*time.Millisecond {
+			t.Errorf("timeout %v: the counts are %v, and a write with the long timeout took %v; expected no refusal, and at most two flushes", shortTimeout, short.counts, long.slowestCompletion)
+		}
+	}
 }
