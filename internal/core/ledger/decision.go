@@ -119,8 +119,9 @@ func (t *decisionTable) removeDecision(stored *slot[Decision]) {
 	if removed.closesHeldPosting {
 		t.closingCount--
 	}
-	removed.data = trimBuffer(removed.data)
-	t.freeSlot(stored)
+	if t.freeSlot(stored) {
+		removed.data = trimBuffer(removed.data)
+	}
 }
 
 // FindDecision returns the decision with id, or nil. It is valid until the next entry is applied.

@@ -126,8 +126,9 @@ func (t *postingTable) removePosting(stored *slot[Posting]) {
 	var borrow uint64
 	t.amountLow, borrow = bits.Sub64(t.amountLow, uint64(removed.amount), 0)
 	t.amountHigh -= borrow
-	removed.data = trimBuffer(removed.data)
-	t.freeSlot(stored)
+	if t.freeSlot(stored) {
+		removed.data = trimBuffer(removed.data)
+	}
 }
 
 // IteratePendingPostings yields the pending postings. Each is valid until the next entry is applied.

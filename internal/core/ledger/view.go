@@ -12,31 +12,40 @@ import (
 // View is a frozen State, without the accounts, which are in the view of the keys. Any goroutine may use it.
 type View struct {
 	settings
-	// records is a run of the backup records of the postings and the decisions, each with its length, in no fixed order.
-	records []byte
+	// These are in no fixed order.
+	pending, held []*slot[Posting]
+	decisions     []*slot[Decision]
+	// dataBytes is about the size of their records.
+	dataBytes int64
 }
 
-// OpenView encodes the postings and the decisions, since their slots are reused.
+// OpenView copies one pointer for each posting and each decision. It runs in apply, and held postings have no limit.
 func (s *State) OpenView() View {
-	view := View{settings: s.settings, records: make([]byte, 0, s.CountDataBytes())}
-	var encoded []byte
-	for _, table := range [...]*postingTable{&s.pending, &s.held} {
-		for open := range table.iterateItems {
-			encoded = open.appendTo(append(encoded[:0], byte(stateformat.PostingRecord)))
-			view.records = codec.AppendBytes(view.records, encoded)
+	return View{
+		settings:  s.settings,
+		pending:   s.pending.shareItems(),
+		held:      s.held.shareItems(),
+		decisions: s.decisions.shareItems(),
+		dataBytes: s.CountDataBytes(),
+	}
+}
+
+// listRecords returns the backup records of the postings and the decisions, in the same order on every replica.
+func (s *View) listRecords() [][]byte {
+	records := make([][]byte, 0, len(s.pending)+len(s.held)+len(s.decisions))
+	encoded := make([]byte, 0, s.dataBytes)
+	addRecord := func(kind stateformat.RecordKind, appendTo func([]byte) []byte) {
+		start := len(encoded)
+		encoded = appendTo(append(encoded, byte(kind)))
+		records = append(records, slices.Clip(encoded[start:]))
+	}
+	for _, postings := range [...][]*slot[Posting]{s.pending, s.held} {
+		for _, shared := range postings {
+			addRecord(stateformat.PostingRecord, shared.item.appendTo)
 		}
 	}
-	for decision := range s.IterateDecisions {
-		encoded = decision.appendTo(append(encoded[:0], byte(stateformat.DecisionRecord)))
-		view.records = codec.AppendBytes(view.records, encoded)
-	}
-	return view
-}
-
-// listRecords returns the records in the same order on every replica.
-func (s *View) listRecords() (records [][]byte) {
-	for reader := codec.NewReader(s.records); reader.Len() > 0; {
-		records = append(records, reader.Bytes())
+	for _, shared := range s.decisions {
+		addRecord(stateformat.DecisionRecord, shared.item.appendTo)
 	}
 	slices.SortFunc(records, bytes.Compare)
 	return records
