@@ -8,4 +8,4 @@
 
 **Fix.** Links that were only reset share one implicit floor: see [K80](k80-sparse-links.md). **Test:** `TestUnusedLinksTakeNoMemory`.
 
-**Cost.** None. Views and checkpoints still list each link, so that digests and the format stay the same.
+**Cost.** Views and checkpoints still listed each link, which became [K440](k440-views-listed-reset-links.md).

@@ -141,8 +141,10 @@ type ReadShardRequest struct {
 	FormatVersion uint32 `protobuf:"varint,10,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// The highest format version that the caller can write, or 0 below version 6. It exceeds format_version while the caller's map is older.
 	MaxFormatVersion uint32 `protobuf:"varint,11,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The caller reads ShardPart.implied_link_floor. Without that, links has each link that has been reset.
+	ReadsImpliedLinks bool `protobuf:"varint,200,opt,name=reads_implied_links,json=readsImpliedLinks,proto3" json:"reads_implied_links,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadShardRequest) Reset() {
@@ -252,6 +254,13 @@ func (x *ReadShardRequest) GetMaxFormatVersion() uint32 {
 	return 0
 }
 
+func (x *ReadShardRequest) GetReadsImpliedLinks() bool {
+	if x != nil {
+		return x.ReadsImpliedLinks
+	}
+	return false
+}
+
 // Every stream has at least one part. It is complete only if it ends without an error.
 // A backup of format version 1 is a run of parts with only fields 1 to 4.
 type ShardPart struct {
@@ -300,8 +309,11 @@ type ShardPart struct {
 	HasLedgerState bool `protobuf:"varint,43,opt,name=has_ledger_state,json=hasLedgerState,proto3" json:"has_ledger_state,omitempty"`
 	// From protocol version 6, in the first part: the shard has never had the outcome of an idempotency key without first_sent_at.
 	HasOnlyDatedRecords bool `protobuf:"varint,136,opt,name=has_only_dated_records,json=hasOnlyDatedRecords,proto3" json:"has_only_dated_records,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// With reads_implied_links: the floor of the empty outbox to each of the shards 1 to implied_link_count that links lacks.
+	ImpliedLinkFloor uint64 `protobuf:"varint,200,opt,name=implied_link_floor,json=impliedLinkFloor,proto3" json:"implied_link_floor,omitempty"`
+	ImpliedLinkCount uint32 `protobuf:"varint,201,opt,name=implied_link_count,json=impliedLinkCount,proto3" json:"implied_link_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardPart) Reset() {
@@ -495,6 +507,20 @@ func (x *ShardPart) GetHasOnlyDatedRecords() bool {
 	return false
 }
 
+func (x *ShardPart) GetImpliedLinkFloor() uint64 {
+	if x != nil {
+		return x.ImpliedLinkFloor
+	}
+	return 0
+}
+
+func (x *ShardPart) GetImpliedLinkCount() uint32 {
+	if x != nil {
+		return x.ImpliedLinkCount
+	}
+	return 0
+}
+
 type ShardHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The position of the shard's last change, and the sum of the checksums of all its changes. The feed continues after it.
@@ -633,7 +659,7 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\"+\n" +
 	"\x0fArchiveFilePart\x12\x18\n" +
-	"\acontent\x18\x01 \x01(\fR\acontent\"\xab\x03\n" +
+	"\acontent\x18\x01 \x01(\fR\acontent\"\xdc\x03\n" +
 	"\x10ReadShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x0fsnapshot_number\x18\x02 \x01(\x04R\x0esnapshotNumber\x12\x16\n" +
@@ -646,7 +672,8 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\rreads_secrets\x18\t \x01(\bR\freadsSecrets\x12%\n" +
 	"\x0eformat_version\x18\n" +
 	" \x01(\rR\rformatVersion\x12,\n" +
-	"\x12max_format_version\x18\v \x01(\rR\x10maxFormatVersion\"\xd4\a\n" +
+	"\x12max_format_version\x18\v \x01(\rR\x10maxFormatVersion\x12/\n" +
+	"\x13reads_implied_links\x18\xc8\x01 \x01(\bR\x11readsImpliedLinks\"\xb2\b\n" +
 	"\tShardPart\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.wqkv.v1.EntryR\aentries\x12\x1f\n" +
@@ -677,7 +704,9 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\x0farchive_catalog\x18) \x01(\fR\x0earchiveCatalog\x12/\n" +
 	"\ahistory\x18* \x01(\v2\x15.wqkv.v1.ShardHistoryR\ahistory\x12(\n" +
 	"\x10has_ledger_state\x18+ \x01(\bR\x0ehasLedgerState\x124\n" +
-	"\x16has_only_dated_records\x18\x88\x01 \x01(\bR\x13hasOnlyDatedRecords\"\x8b\x01\n" +
+	"\x16has_only_dated_records\x18\x88\x01 \x01(\bR\x13hasOnlyDatedRecords\x12-\n" +
+	"\x12implied_link_floor\x18\xc8\x01 \x01(\x04R\x10impliedLinkFloor\x12-\n" +
+	"\x12implied_link_count\x18\xc9\x01 \x01(\rR\x10impliedLinkCount\"\x8b\x01\n" +
 	"\fShardHistory\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\x12!\n" +

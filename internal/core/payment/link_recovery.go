@@ -74,12 +74,8 @@ func (s *State) ApplyLinkReset(request *command.Command, version uint64, result 
 			return slices.Contains(reset.Acknowledged, command.Delivery{Peer: transfer.Destination, Sequence: transfer.Sequence})
 		})
 	}
-	// A link without a transfer gets the epoch too: its destination may remember some that the source has lost.
-	for destination := quorum.ShardID(1); reset.Epoch > 0 && destination <= quorum.ShardID(request.ShardCount); destination++ {
-		s.transit.resetLink(destination, reset.Epoch)
-	}
 	if reset.Epoch > 0 {
-		s.transit.compactOutboxes()
+		s.transit.resetLinks(quorum.ShardID(request.ShardCount), reset.Epoch)
 	}
 	report := s.buildLinkReport()
 	if reset.KeepsWriteOffs {
@@ -107,6 +103,23 @@ func (s *State) RestoreWriteOffs(encoded []byte) bool {
 	return true
 }
 
+// resetLinks calls resetLink for the shards 1 to shardCount, in a time that depends only on the listed outboxes.
+// A link without a transfer gets the epoch too: its destination may remember some that the source has lost.
+func (t *transitState) resetLinks(shardCount quorum.ShardID, epoch command.LinkEpoch) {
+	floor := epoch.GetFirstSequence()
+	if floor >= t.implied.Floor && shardCount >= t.implied.ShardCount {
+		t.implied = ImpliedLinks{Floor: floor, ShardCount: shardCount}
+	} else {
+		t.addOutboxes(shardCount) // a delayed command, whose epoch can still be new to a link
+	}
+	for destination := range t.outboxes.IterateEnds {
+		if destination >= 1 && destination <= shardCount {
+			t.resetLink(destination, epoch)
+		}
+	}
+	t.compactOutboxes()
+}
+
 // resetLink starts epoch, unless the link has a transfer that the destination may have credited.
 func (t *transitState) resetLink(destination quorum.ShardID, epoch command.LinkEpoch) {
 	link := t.findOrAddOutbox(destination)
@@ -128,7 +141,7 @@ func (t *transitState) resetLink(destination quorum.ShardID, epoch command.LinkE
 }
 
 func (s *State) buildLinkReport() command.LinkReport {
-	report := command.LinkReport{StoppedCount: s.transit.stoppedCount, HighestEpoch: command.GetLinkEpoch(s.transit.resetFloor)}
+	report := command.LinkReport{StoppedCount: s.transit.stoppedCount, HighestEpoch: command.GetLinkEpoch(s.transit.implied.Floor)}
 	for _, link := range s.transit.inboxes.IterateEnds {
 		report.HighestEpoch = max(report.HighestEpoch, command.GetLinkEpoch(link.floor))
 	}

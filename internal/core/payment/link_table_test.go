@@ -1,12 +1,17 @@
 package payment_test
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"runtime"
+	"slices"
 	"testing"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/payment"
 	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/core/stateformat"
 	"bunting.example/wqkv/internal/testsupport/kvtest"
 )
 
@@ -39,6 +44,12 @@ func TestUnusedLinksTakeNoMemory(t *testing.T) {
 	checkMemory("a reset")
 	s.ReloadStore(t)
 	checkMemory("a reload")
+	view := s.OpenView()
+	defer view.Release()
+	checkMemory("a view")
+	if sizeBytes := len(kvtest.EncodeView(t, view)); sizeBytes > 1024 {
+		t.Errorf("the checkpoint has %d bytes, expected at most 1024", sizeBytes)
+	}
 }
 
 func TestSparseLinksHaveTheFloorsOfAnArray(t *testing.T) {
@@ -69,6 +80,70 @@ func TestSparseLinksHaveTheFloorsOfAnArray(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// The replica that never reloads has other listed outboxes. Below version 6 a checkpoint has every link.
+func TestImpliedLinksAreEqualOnAllReplicas(t *testing.T) {
+	const shardCount = 6
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		running, reloaded, legacy := kvtest.NewShard(), kvtest.NewShard(), kvtest.NewLegacyShard()
+		for range 30 {
+			peer := 1 + random.Uint32N(shardCount)
+			isReset, epoch := random.IntN(3) == 0, command.LinkEpoch(random.IntN(5))
+			for _, s := range []*kvtest.Shard{running, reloaded, legacy} {
+				if isReset {
+					resetAllLinks(s, epoch, peer)
+				} else {
+					s.GetPayments().UseLink(quorum.ShardID(peer))
+				}
+			}
+			reloaded.ReloadStore(t)
+			legacy.ReloadStore(t)
+			if running.ComputeDigest() != reloaded.ComputeDigest() {
+				t.Fatalf("seed %d: the replicas have different digests", seed)
+			}
+			var expected []payment.Link
+			for destination := range quorum.ShardID(shardCount + 1) {
+				floor, next := running.GetPayments().GetOutbox(destination)
+				if next > 0 {
+					expected = append(expected, payment.Link{Peer: destination, OutboxFloor: floor, OutboxNext: next})
+				}
+			}
+			for _, s := range []*kvtest.Shard{running, legacy} {
+				view := s.GetPayments().OpenView()
+				if actual := slices.Collect(view.IterateAllLinks); !reflect.DeepEqual(actual, expected) {
+					t.Fatalf("seed %d: the links are %+v, expected %+v", seed, actual, expected)
+				}
+			}
+		}
+		view := legacy.GetPayments().OpenView()
+		view.YieldTransit(func(tag stateformat.SectionTag, _ []byte) bool {
+			if tag == stateformat.ImpliedLinksSection {
+				t.Fatalf("seed %d: a shard below version 6 has section %d", seed, tag)
+			}
+			return true
+		})
+	}
+}
+
+func TestLinkThatMissesResetKeepsOthersImplied(t *testing.T) {
+	c := kvtest.NewCluster(t, 8, nil)
+	from := c.FindKeyInShard(5)
+	c.PutValue(from, "100")
+	for _, destination := range []quorum.ShardID{1, 8} {
+		c.Execute(kvtest.WithKey(fmt.Sprint(destination), kvtest.BuildTransfer(from, c.FindKeyInShard(destination), 1, 0)))
+	}
+	source := c.Shards[4]
+	resetAllLinks(source, 1, 8)
+	c.DeliverTransfers()
+	digest := source.ComputeDigest()
+	source.ReloadStore(t)
+	view := source.GetPayments().OpenView()
+	links := view.GetLinks()
+	if len(links) != 2 || links[0].OutboxNext != 1 || links[1].OutboxNext != 1 || source.ComputeDigest() != digest {
+		t.Errorf("the listed links are %+v, expected the two of epoch 0, and the digest from before the reload", links)
 	}
 }
 

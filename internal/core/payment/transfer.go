@@ -102,12 +102,11 @@ func (o *outbox) getNext() uint64 { return o.floor + uint64(len(o.transfers)) }
 type transitState struct {
 	outboxes linktable.Table[outbox]
 	inboxes  linktable.Table[inbox]
-	// resetFloor is the floor of each link to the shards 1 to resetShardCount that outboxes lacks.
-	resetFloor      uint64
-	resetShardCount quorum.ShardID
-	byIdentity      hashindex.Index[Transfer]
-	totals          debitTotals
-	stoppedCount    int
+	// implied describes the links that outboxes lacks. It is equal on equal replicas: see compactOutboxes.
+	implied      ImpliedLinks
+	byIdentity   hashindex.Index[Transfer]
+	totals       debitTotals
+	stoppedCount int
 	// stalledCount saves the leader the lookup of a link for each answer and each tick.
 	stalledCount int
 	// stampMs is that of the last Stamp. A leader logs one before the first transfer of its term.

@@ -1,6 +1,7 @@
 package payment
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,6 +17,8 @@ import (
 type ShardTransit struct {
 	// Links is a run of Link.AppendTo, and Transfers one of Transfer.AppendTo, in the order of View.GetLinks and GetTransfers.
 	Links, Transfers []byte
+	// Implied describes the links that Links lacks.
+	Implied ImpliedLinks
 	// Proofs is a run of Link.AppendProofs for all of Links. It is empty in the snapshots of earlier releases.
 	Proofs []byte
 	// Suspensions has the command.Suspension of each of Transfers. It is empty up to commit 6a4e5e2.
@@ -38,6 +41,7 @@ func (t *ShardTransit) AppendPart(part ShardTransit) error {
 	if reader.Err() != nil || len(part.Proofs) < proofBytes {
 		return fmt.Errorf("a part has %d bytes of links and %d bytes of proofs: %w", len(part.Links), len(part.Proofs), codec.ErrMalformed)
 	}
+	t.Implied = cmp.Or(t.Implied, part.Implied)
 	t.Links, t.Transfers = append(t.Links, part.Links...), append(t.Transfers, part.Transfers...)
 	t.Proofs, t.Suspensions = append(t.Proofs, part.Proofs[len(part.Proofs)-proofBytes:]...), append(t.Suspensions, part.Suspensions...)
 	return nil
@@ -50,7 +54,7 @@ func JoinTransfers(shards []ShardTransit) (records []stateformat.Record, err err
 	cursors, unmatched := make([]linkCursor, len(shards)), unmatchedLinks{}
 	var inDoubt []*Transfer
 	for index := range shards {
-		cursors[index] = linkCursor{reader: codec.NewReader(shards[index].Links), proofs: codec.NewReader(shards[index].Proofs)}
+		cursors[index] = linkCursor{reader: codec.NewReader(shards[index].Links), proofs: codec.NewReader(shards[index].Proofs), implied: shards[index].Implied}
 	}
 	for index := range shards {
 		shard := quorum.ShardID(index + 1)
@@ -62,6 +66,7 @@ func JoinTransfers(shards []ShardTransit) (records []stateformat.Record, err err
 				unsettled[last].Suspension = command.Suspension(shards[index].Suspensions[last])
 			}
 		}
+		// An implied link has sent and received nothing, so only the peer's listed end can disagree with it.
 		for reader := codec.NewReader(shards[index].Links); reader.Len() > 0; {
 			link := ReadLink(&reader)
 			if reader.Err() != nil || link.Peer == 0 || int(link.Peer) > len(shards) {
@@ -143,16 +148,17 @@ func (l *Link) hasOtherTransfer(sent *Transfer) bool {
 type linkCursor struct {
 	reader, proofs codec.Reader
 	current        Link
+	implied        ImpliedLinks
 }
 
-// seekLink returns the link with peer, which is zero if it has never carried a transfer. peer must rise from call to call.
+// seekLink returns the link with peer, even if it is not listed. peer must rise from call to call.
 func (c *linkCursor) seekLink(peer quorum.ShardID) Link {
 	for c.current.Peer < peer && c.reader.Len() > 0 {
 		c.current = ReadLink(&c.reader)
 		readProofs(&c.proofs, c.current.answers) // an exhausted reader gives 0
 	}
 	if c.current.Peer != peer {
-		return Link{}
+		return c.implied.buildLink(peer)
 	}
 	return c.current
 }

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"bunting.example/wqkv/internal/base/codec"
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/stateformat"
@@ -90,12 +91,13 @@ func ReadTransfer(reader *codec.Reader) *Transfer {
 // transitView is the part of a View that transitState has.
 type transitView struct {
 	stampMs   int64
+	implied   ImpliedLinks
 	links     []Link
 	transfers []*Transfer
 }
 
 func (t *transitState) buildView() transitView {
-	view := transitView{stampMs: t.stampMs}
+	view := transitView{stampMs: t.stampMs, implied: t.implied}
 	for _, peer := range t.listPeers() {
 		sent := t.getOutbox(peer)
 		link := Link{Peer: peer, OutboxFloor: sent.floor, OutboxNext: sent.getNext(), outboxFlags: sent.outboxFlags}
@@ -108,33 +110,64 @@ func (t *transitState) buildView() transitView {
 			link.InboxFloor, link.InboxNext = received.floor, received.floor+uint64(len(received.answers))
 			link.answers, link.inboxHistory = slices.Clone(received.answers), received.inboxHistory
 		}
-		if link.OutboxNext > 0 || link.InboxNext > 0 || link.isMissingCredits {
+		if !t.implied.isImplied(peer, &sent) || link.InboxNext > 0 || link.isMissingCredits {
 			view.links = append(view.links, link)
 		}
 	}
 	return view
 }
 
-// GetLinks returns the links that have ever carried a transfer or been reset, ordered by Peer. It must not be modified.
+// GetLinks returns the links that GetImpliedLinks does not describe, ordered by Peer. It must not be modified.
 func (s *View) GetLinks() []Link { return s.links }
+
+// GetImpliedLinks describes the links that GetLinks lacks.
+func (s *View) GetImpliedLinks() ImpliedLinks { return s.implied }
+
+// IterateAllLinks yields the links that have ever carried a transfer or been reset, ordered by Peer. It serves
+// the readers that do not know ImpliedLinks.
+func (s *View) IterateAllLinks(yield func(Link) bool) {
+	listed := s.links
+	for peer := quorum.ShardID(0); peer <= s.implied.ShardCount || len(listed) > 0; peer++ {
+		if peer > s.implied.ShardCount {
+			peer = listed[0].Peer
+		}
+		link := s.implied.buildLink(peer)
+		if len(listed) > 0 && listed[0].Peer == peer {
+			link = listed[0]
+			listed = listed[1:]
+		}
+		isUsed := link.OutboxNext > 0 || link.InboxNext > 0 || link.isMissingCredits
+		if isUsed && !yield(link) {
+			return
+		}
+	}
+}
 
 // GetTransfers returns the unsettled transfers. Their destinations may have credited them. It must not be modified.
 func (s *View) GetTransfers() []*Transfer { return s.transfers }
 
 // YieldTransit yields the sections of the links and the transfers.
-func (v *transitView) YieldTransit(yield stateformat.YieldSection) bool {
-	for index := range v.links {
-		link := &v.links[index]
-		hasState := link.outboxFlags != outboxFlags{} || link.inboxHistory != inboxHistory{}
-		if !yield(stateformat.LinkSection, link.AppendTo(nil)) || hasState && !yield(stateformat.LinkStateSection, link.encodeState()) {
+func (s *View) YieldTransit(yield stateformat.YieldSection) bool {
+	links := s.IterateAllLinks
+	if s.version >= protocol.Version6 && s.implied.ShardCount > 0 {
+		links = slices.Values(s.links)
+		if !yield(stateformat.ImpliedLinksSection, binary.AppendUvarint(binary.AppendUvarint(nil, s.implied.Floor), uint64(s.implied.ShardCount))) {
 			return false
 		}
 	}
-	if !stateformat.YieldRuns(stateformat.TransferSection, v.transfers, (*Transfer).AppendTo, yield) {
+	var encoded []byte
+	for link := range links {
+		encoded = link.AppendTo(encoded[:0])
+		hasState := link.outboxFlags != outboxFlags{} || link.inboxHistory != inboxHistory{}
+		if !yield(stateformat.LinkSection, encoded) || hasState && !yield(stateformat.LinkStateSection, link.encodeState()) {
+			return false
+		}
+	}
+	if !stateformat.YieldRuns(stateformat.TransferSection, s.transfers, (*Transfer).AppendTo, yield) {
 		return false
 	}
 	// A Stamp precedes the first Suspend.
-	return v.stampMs == 0 || yield(stateformat.StampSection, binary.AppendVarint(nil, v.stampMs)) && stateformat.YieldRuns(stateformat.TransferStateSection, v.transfers, (*Transfer).appendState, yield)
+	return s.stampMs == 0 || yield(stateformat.StampSection, binary.AppendVarint(nil, s.stampMs)) && stateformat.YieldRuns(stateformat.TransferStateSection, s.transfers, (*Transfer).appendState, yield)
 }
 
 func (l *Link) encodeState() []byte {
@@ -151,6 +184,11 @@ func (t *Transfer) appendState(dst []byte) []byte {
 
 func (s *State) loadTransitSection(tag stateformat.SectionTag, fields *codec.Reader) bool {
 	switch t := &s.transit; tag {
+	case stateformat.ImpliedLinksSection:
+		t.implied = ImpliedLinks{Floor: uint64(fields.Count(math.MaxInt64)), ShardCount: quorum.ShardID(fields.Count(maxPeerShard))}
+		if t.implied.Floor == 0 || t.implied.Floor != command.GetLinkEpoch(t.implied.Floor).GetFirstSequence() {
+			fields.Fail()
+		}
 	case stateformat.LinkSection:
 		link := ReadLink(fields)
 		*t.findOrAddOutbox(link.Peer) = outbox{floor: link.OutboxFloor, transfers: make([]*Transfer, link.OutboxNext-link.OutboxFloor)}

@@ -99,6 +99,9 @@ const UnmarkedHoldsSection SectionTag = 144
 // BackupTimeSection has a time before every write that a restore has lost, from protocol version 6 on.
 const BackupTimeSection SectionTag = 145
 
+// ImpliedLinksSection has the links that have only been reset, from protocol version 6 on.
+const ImpliedLinksSection SectionTag = 200
+
 // YieldSection takes one section, whose payload is valid until it returns. It returns false to end the iteration,
 // and so does every function that takes it.
 type YieldSection = func(tag SectionTag, payload []byte) bool

@@ -11,8 +11,11 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/kv"
+	"bunting.example/wqkv/internal/core/payment"
+	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/testsupport/storetest"
 )
 
@@ -87,6 +90,38 @@ func TestPartsOfAnySizeConcatenateToTheWholeShard(t *testing.T) {
 	for _, name := range []protoreflect.Name{"entries", "tombstones", "records", "links", "link_proofs", "transfers", "request_outcomes"} {
 		if !isSplit[name] {
 			t.Errorf("the field %s never crossed a part boundary", name)
+		}
+	}
+}
+
+func TestOnlyCallersThatReadImpliedLinksGetThem(t *testing.T) {
+	const shardCount = 4
+	c := storetest.NewCluster(shardCount)
+	from, to := c.FindKey(1, "from"), c.FindKey(2, "to")
+	c.PutValue(from, "100")
+	c.FinishTransfer(c.DebitTransfer("", from, to, 1))
+	reset := command.LinkReset{Epoch: 1}.BuildCommand()
+	reset.ShardCount = shardCount
+	c.ApplyToShard(1, reset)
+	for readsImpliedLinks, expectedCount := range map[bool]int{false: shardCount, true: 0} {
+		transits := make([]payment.ShardTransit, shardCount)
+		for index, store := range c.Stores {
+			view := store.OpenView()
+			err := newPartWriter(1, view, func(part *wqkvv1.ShardPart) error {
+				implied := payment.ImpliedLinks{Floor: part.ImpliedLinkFloor, ShardCount: quorum.ShardID(part.ImpliedLinkCount)}
+				return transits[index].AppendPart(payment.ShardTransit{Links: part.Links, Proofs: part.LinkProofs, Implied: implied})
+			}).writeView(&wqkvv1.ReadShardRequest{ReadsSecrets: true, ReadsImpliedLinks: readsImpliedLinks}, true)
+			view.Release()
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		linkCount := 0
+		for reader := codec.NewReader(transits[0].Links); reader.Len() > 0; linkCount++ {
+			payment.ReadLink(&reader)
+		}
+		if _, err := kv.JoinTransfers(transits); err != nil || linkCount != expectedCount {
+			t.Errorf("with reads_implied_links %v, shard 1 has %d links and the join fails with %v; expected %d and no error", readsImpliedLinks, linkCount, err, expectedCount)
 		}
 	}
 }

@@ -302,6 +302,7 @@ func (c *Cluster) FindKeyInShard(shard quorum.ShardID) string {
 
 func (c *Cluster) CopyTransit(shard quorum.ShardID) (copied payment.ShardTransit) {
 	view := c.Shards[shard-1].GetPayments().OpenView()
+	copied.Implied = view.GetImpliedLinks()
 	for _, link := range view.GetLinks() {
 		copied.Links = link.AppendTo(copied.Links)
 		copied.Proofs = link.AppendProofs(copied.Proofs)

@@ -76,6 +76,7 @@ func (o *shardOracle) recordSavepoint(ledger ledgerState) {
 	for record := range view.IterateHolds {
 		saved.surplus += record.Amount
 	}
+	saved.transit.Implied = view.Payments.GetImpliedLinks()
 	for _, link := range view.Payments.GetLinks() {
 		saved.transit.Links, saved.transit.Proofs = link.AppendTo(saved.transit.Links), link.AppendProofs(saved.transit.Proofs)
 	}

@@ -39,7 +39,7 @@ func listParts(store *kv.Store, repeatsProofs bool) []*wqkvv1.ShardPart {
 	for _, transfer := range view.Payments.GetTransfers() {
 		parts[0].Transfers = transfer.AppendTo(parts[0].Transfers)
 	}
-	for _, link := range view.Payments.GetLinks() {
+	for link := range view.Payments.IterateAllLinks {
 		var repeated []byte
 		if repeatsProofs {
 			repeated = append(repeated, parts[len(parts)-1].LinkProofs...)

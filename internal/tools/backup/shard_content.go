@@ -10,6 +10,7 @@ import (
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/payment"
 	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/tools/bulk"
 )
 
@@ -36,7 +37,8 @@ func (c *shardContent) addPart(part *wqkvv1.ShardPart) error {
 	c.hasLedgerState = c.hasLedgerState || part.HasLedgerState
 	c.history = cmp.Or(c.history, part.History)
 	c.writtenOff = append(c.writtenOff, part.WrittenOff...)
-	if err := c.transit.AppendPart(payment.ShardTransit{Links: part.Links, Transfers: part.Transfers, Proofs: part.LinkProofs, Suspensions: part.Suspensions}); err != nil {
+	implied := payment.ImpliedLinks{Floor: part.ImpliedLinkFloor, ShardCount: quorum.ShardID(part.ImpliedLinkCount)}
+	if err := c.transit.AppendPart(payment.ShardTransit{Links: part.Links, Implied: implied, Transfers: part.Transfers, Proofs: part.LinkProofs, Suspensions: part.Suspensions}); err != nil {
 		return err
 	}
 	return visitRecords(part.Records, c.addRecord)
