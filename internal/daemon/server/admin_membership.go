@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/url"
 	"slices"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -80,7 +81,7 @@ func (s *server) AddNodes(ctx context.Context, request *connect.Request[wqkvv1.A
 
 // registerNodes commits a map that has nodes, admits them and returns that map. infos is indexed like nodes.
 func (s *server) registerNodes(ctx context.Context, nodes []placement.Node, infos []*wqkvv1.NodeInfo) (*placement.Map, error) {
-	clusterMap, err := s.changeMap(ctx, func(current *placement.Map) (*placement.Map, error) {
+	return s.changeMapAndAdmit(ctx, nodes, infos, func(current *placement.Map) (*placement.Map, error) {
 		if err := checkNotRemoved(current, infos); err != nil {
 			return nil, err
 		}
@@ -99,11 +100,6 @@ func (s *server) registerNodes(ctx context.Context, nodes []placement.Node, info
 		}
 		return next, err
 	})
-	if err != nil {
-		return nil, err
-	}
-	_, err = s.admitMembers(ctx, clusterMap, nodes, infos)
-	return clusterMap, err
 }
 
 // discoverJoiningNodes returns infos indexed like nodes.
@@ -267,7 +263,7 @@ func (s *server) ReplaceNode(ctx context.Context, request *connect.Request[wqkvv
 	if err != nil {
 		return nil, err
 	}
-	clusterMap, err := s.changeMap(ctx, func(current *placement.Map) (*placement.Map, error) {
+	_, err = s.changeMapAndAdmit(ctx, nodes, infos, func(current *placement.Map) (*placement.Map, error) {
 		if err := checkNotRemoved(current, infos); err != nil {
 			return nil, err
 		}
@@ -296,9 +292,6 @@ func (s *server) ReplaceNode(ctx context.Context, request *connect.Request[wqkvv
 	if err != nil {
 		return nil, err
 	}
-	if _, err := s.admitMembers(ctx, clusterMap, nodes, infos); err != nil {
-		return nil, err
-	}
 	response, err := s.RemoveNode(ctx, connect.NewRequest(&wqkvv1.RemoveNodeRequest{Node: name, NodeId: uint64(id)}))
 	if err == nil {
 		response.Msg.JoiningNodes, response.Msg.Warning = []string{nodes[0].Name}, warning
@@ -308,6 +301,25 @@ func (s *server) ReplaceNode(ctx context.Context, request *connect.Request[wqkvv
 
 // changeMap commits change by compare-and-set, adopts the result and returns it.
 func (s *server) changeMap(ctx context.Context, change mapChange) (*placement.Map, error) {
+	return s.commitMap(ctx, change, nil)
+}
+
+// changeMapAndAdmit is changeMap, followed by the admission of nodes. infos is indexed like nodes.
+// Leaders start their moves as soon as they have the map, and back off from a node that refuses one.
+// So the admission does not wait for the push, which a silent member prolongs by queryTimeout.
+func (s *server) changeMapAndAdmit(ctx context.Context, nodes []placement.Node, infos []*wqkvv1.NodeInfo, change mapChange) (*placement.Map, error) {
+	var pushes sync.WaitGroup
+	defer pushes.Wait()
+	clusterMap, err := s.commitMap(ctx, change, &pushes)
+	if err != nil {
+		return nil, err
+	}
+	_, err = s.admitMembers(ctx, clusterMap, nodes, infos)
+	return clusterMap, err
+}
+
+// commitMap implements changeMap. For pushes, see publishMap.
+func (s *server) commitMap(ctx context.Context, change mapChange, pushes *sync.WaitGroup) (*placement.Map, error) {
 	ctx, cancel := shortenDeadline(ctx, actionTimeout)
 	defer cancel()
 	for {
@@ -346,7 +358,7 @@ func (s *server) changeMap(ctx context.Context, change mapChange) (*placement.Ma
 			s.config.Logger.Info("cluster map committed", "version", next.Version)
 		}
 		// Another map can have arrived meanwhile, which after a rollback need not contain the change.
-		if err := s.publishMap(ctx, next); err != nil || next == current || bytes.Equal(s.node.ClusterMap().Encode(), next.Encode()) {
+		if err := s.publishMap(ctx, next, pushes); err != nil || next == current || bytes.Equal(s.node.ClusterMap().Encode(), next.Encode()) {
 			return next, err
 		}
 	}
@@ -375,19 +387,29 @@ func (s *server) readCommittedMap(ctx context.Context) (clusterMap *placement.Ma
 // publishMap adopts a committed map, from which it spreads by gossip. The members of
 // the system shard get it first, because this node may be the one that it removes.
 // So does a node that it removes, whose peers will refuse it the map.
-func (s *server) publishMap(ctx context.Context, clusterMap *placement.Map) error {
+// If pushes is not nil and the map removes no node, the push continues in pushes, for at most queryTimeout.
+func (s *server) publishMap(ctx context.Context, clusterMap *placement.Map, pushes *sync.WaitGroup) error {
 	if clusterMap.Version <= s.node.ClusterMap().Version {
 		return nil
 	}
 	previous := s.node.ClusterMap()
+	isNewlyRemoved := func(node placement.Node) bool {
+		return node.State == placement.Removed && !isRemovedID(previous, node.ID)
+	}
 	targets := slices.DeleteFunc(slices.Clone(clusterMap.Nodes), func(node placement.Node) bool {
-		isNewlyRemoved := node.State == placement.Removed && !isRemovedID(previous, node.ID)
-		return !isNewlyRemoved && !slices.Contains(clusterMap.Shards[quorum.SystemShard].Members, node.ID)
+		return !isNewlyRemoved(node) && !slices.Contains(clusterMap.Shards[quorum.SystemShard].Members, node.ID)
 	})
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	if err := joinErrors(s.pushMap(ctx, clusterMap, targets, 0)); err != nil {
-		s.config.Logger.Warn("cluster map push incomplete; gossip continues", "version", clusterMap.Version, "error", err)
+	pushToTargets := func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+		defer cancel()
+		if err := joinErrors(s.pushMap(ctx, clusterMap, targets, 0)); err != nil {
+			s.config.Logger.Warn("cluster map push incomplete; gossip continues", "version", clusterMap.Version, "error", err)
+		}
+	}
+	if pushes == nil || slices.ContainsFunc(targets, isNewlyRemoved) {
+		pushToTargets(ctx)
+	} else {
+		pushes.Go(func() { pushToTargets(context.WithoutCancel(ctx)) })
 	}
 	if err := s.node.AdoptMap(clusterMap); err != nil {
 		return newError(connect.CodeUnavailable, "the cluster map is committed, but node %s cannot adopt it, so ask another node: %w", s.config.Name, err)

@@ -1,7 +1,15 @@
 package server
 
 import (
+	"context"
+	"io"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+
+	"connectrpc.com/connect"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/placement"
@@ -29,5 +37,48 @@ func TestMembershipBuildsOnAMapThatTheSystemShardLost(t *testing.T) {
 	mustCall(t, nodes[0].admin.AddNodes, &wqkvv1.AddNodesRequest{Addresses: []string{nodes[6].address}})
 	if current := loadMapFrom(t, nodes[0]); !hasState(current, "n7", placement.Active) || !hasState(current, "n5", placement.Draining) {
 		t.Errorf("the map has the nodes %+v, expected n7 active and n5 draining", current.Nodes)
+	}
+}
+
+func TestAdmissionDoesNotWaitForPushToSilentMember(t *testing.T) {
+	t.Parallel()
+	for name, callMethod := range map[string]func(ctx context.Context, receiver *testNode, address string) error{
+		"AddNodes": func(ctx context.Context, receiver *testNode, address string) error {
+			_, err := receiver.admin.AddNodes(ctx, connect.NewRequest(&wqkvv1.AddNodesRequest{Addresses: []string{address}}))
+			return err
+		},
+		"ReplaceNode": func(ctx context.Context, receiver *testNode, address string) error {
+			_, err := receiver.admin.ReplaceNode(ctx, connect.NewRequest(&wqkvv1.ReplaceNodeRequest{Node: "n5", Address: address}))
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// The warning is the last step of the push, so blocking it prolongs the push without a real timeout.
+			var isArmed, isBlocked atomic.Bool
+			unblocked := make(chan struct{})
+			unblockPush := sync.OnceFunc(func() { close(unblocked) })
+			defer unblockPush()
+			blockWarning := func(_ []string, attribute slog.Attr) slog.Attr {
+				if attribute.Key == slog.MessageKey && strings.HasPrefix(attribute.Value.String(), "cluster map push incomplete") && isArmed.Load() {
+					isBlocked.Store(true)
+					<-unblocked
+				}
+				return attribute
+			}
+			nodes := startNodes(t, 6, func(config *Config) {
+				config.Logger = slog.New(slog.NewTextHandler(io.Discard, &slog.HandlerOptions{ReplaceAttr: blockWarning}))
+			})
+			initCluster(t, nodes[:5])
+			nodes[4].stop()
+			isArmed.Store(true)
+			callError := make(chan error, 1)
+			go func() { callError <- callMethod(t.Context(), nodes[0], nodes[5].address) }()
+			waitUntil(t, "the new node has the map during the push", func() bool {
+				return isBlocked.Load() && getNodeInfo(t, nodes[5]).Initialized
+			})
+			unblockPush()
+			requireNoError(t, <-callError)
+		})
 	}
 }
