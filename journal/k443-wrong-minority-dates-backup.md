@@ -12,6 +12,8 @@ If the bounds are over a second apart, the command's own clock decides when it i
 
 **Rejected.** Always the upper bound: one fast node beside two dead ones would make the restored cluster refuse new request IDs. A refusal: backups matter most in such an incident.
 
+[K453](k453-one-slow-machine-dates-restore.md) narrowed that rule.
+
 **What remains** is an assumption, which the manual states: while the silent nodes would decide, the command's machine does not share the error of the wrong nodes.
 
 **Cost.** One connection per node in place of nine, and a wait of 2 s plus 5 ms per node while the silent nodes would decide.
