@@ -5,13 +5,18 @@ func init() {
 	mutants = append(mutants,
 		mutant{
 			name: "slow_leader_ignores_logged_time", file: history,
-			original: "now.EarliestMs, loggedMs)", replacement: "now.EarliestMs, 0*loggedMs)",
+			original: "now.ChangeEarliestMs, loggedMs)", replacement: "now.ChangeEarliestMs, 0*loggedMs)",
 			testPackage: "core/engine", testName: "TestSlowMinorityDatesNoChangeInClosedPeriod",
 		},
 		mutant{
 			name: "fast_leader_dates_changes_alone", file: history,
-			original: "min(now.OwnMs, now.EarliestMs+maxChangeLeadMs)", replacement: "now.OwnMs",
+			original: "min(now.OwnMs, now.ChangeEarliestMs+maxChangeLeadMs)", replacement: "now.OwnMs",
 			testPackage: "core/engine", testName: "TestFastMinorityClosesNoFuturePeriod",
+		},
+		mutant{
+			name: "isolated_minority_dates_changes", file: "core/engine/wall_time.go",
+			original: "h.clock.isNarrowed && !h.clock.hasMajority", replacement: "false",
+			testPackage: "core/engine", testName: "TestIsolatedWrongMinorityKeepsPeriodsClosed",
 		},
 		mutant{
 			name: "slow_leader_dates_change_before_apply", file: "core/shard/snapshot.go",

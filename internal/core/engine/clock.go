@@ -36,6 +36,8 @@ type clusterClock struct {
 	// So it stays known which clocks are right when those nodes stop.
 	narrowedLowerMs, narrowedUpperMs int64
 	isNarrowed                       bool
+	// hasMajority is true while the narrowed bounds follow the present ones.
+	hasMajority bool
 	// earliestMs and latestMs span the clocks that last agreed. Those were a majority, so the span includes
 	// a right clock, whereas the median can be that of a wrong minority while other nodes are dead.
 	earliestMs, latestMs int64
@@ -141,7 +143,8 @@ func (e *Engine) updateClock() {
 	e.clock.lowerBoundMs, e.clock.upperBoundMs = offsets[len(offsets)-1-upperIndex], offsets[upperIndex]
 	slices.Sort(e.clock.capture.offsets)
 	e.clock.capture.upperIndex = upperIndex
-	if e.clusterMap != nil && len(offsets) >= 3 && 2*len(offsets) > len(e.peerList)+1 {
+	e.clock.hasMajority = e.clusterMap != nil && len(offsets) >= 3 && 2*len(offsets) > len(e.peerList)+1
+	if e.clock.hasMajority {
 		e.clock.narrowedLowerMs, e.clock.narrowedUpperMs = e.clock.computeNarrowedBounds()
 		e.clock.isNarrowed = true
 	}

@@ -151,3 +151,34 @@ func TestSlowLeaderWaitsForTheTimeOfItsPredecessor(t *testing.T) {
 		t.Fatalf("the records are %+v, expected a first one from %d", records[:min(len(records), 1)], endMs)
 	}
 }
+
+// Nodes 1 and 2 are a quorum of the shard and a minority of the cluster, so no right clock answers.
+func TestIsolatedWrongMinorityKeepsPeriodsClosed(t *testing.T) {
+	t.Parallel()
+	for _, clockError := range []time.Duration{-20 * time.Minute, time.Hour} {
+		c := checkCluster{&paymentCluster{cluster: createCluster(t)}}
+		c.clusterMap.ProtocolVersion = protocol.Version6
+		c.clusterMap.Shards[sourceShard].Members = allNodes[:3]
+		c.clusterMap.MinWriteCopies = 2
+		c.from = c.findKey("from", sourceShard)
+		c.setSetting("history_retention", "720h", allNodes...)
+		c.WaitForLeader(allNodes[:3]...)
+		c.Advance(settleDelay)
+		endMs := c.getUnixMs()
+		c.expectPage(c.submitPeriod(1, math.MinInt64, endMs))
+		c.nodes[1].clockErrorMs = clockError.Milliseconds()
+		c.nodes[2].clockErrorMs = clockError.Milliseconds()
+		c.Advance(settleDelay)
+		c.crash(3, 4, 5)
+		c.Advance(10 * time.Second)
+		leader := c.WaitForLeader(1, 2)
+		c.Put(leader, "1")
+		c.Advance(settleDelay)
+		timeMs := c.listTailRecords(leader, sourceShard)[0].TimeMs
+		if maxTimeMs := c.getUnixMs() + history.MaxClockStepMs; timeMs < endMs || timeMs > maxTimeMs {
+			t.Errorf("with the clock error %v the change has the time %d, expected %d to %d", clockError, timeMs, endMs, maxTimeMs)
+		}
+		openEndMs := c.getUnixMs() + max(clockError/2, 0).Milliseconds()
+		c.expectRefusal(c.submitPeriod(leader, endMs, openEndMs), command.StatusUnavailable, command.RefusalClockSkew)
+	}
+}

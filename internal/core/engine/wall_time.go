@@ -16,8 +16,13 @@ func (h *replicaHost) ReadWallTime() shard.ClusterTime {
 		CaptureMs:           nowMs + h.clock.getCaptureOffsetMs(),
 		OwnMs:               h.now.UnixMs,
 	}
+	now := shard.ClusterTime{WallTime: wall, ChangeEarliestMs: wall.EarliestMs, ChangeLatestMs: wall.LatestMs}
+	if h.clock.isNarrowed && !h.clock.hasMajority {
+		now.ChangeEarliestMs = min(wall.EarliestMs, nowMs+h.clock.narrowedLowerMs)
+		now.ChangeLatestMs = max(wall.LatestMs, nowMs+h.clock.narrowedUpperMs)
+	}
 	if !h.clock.isAgreedForExpiry {
-		return shard.ClusterTime{WallTime: wall}
+		return now
 	}
 	agreedMs := (*Engine)(h).getClusterTimeMs()
 	if h.clock.expiry.isSet {
@@ -28,7 +33,8 @@ func (h *replicaHost) ReadWallTime() shard.ClusterTime {
 		agreedMs = max(agreedMs, latestMs)
 	}
 	isJumpPending := h.clock.expiry.isSet && h.clock.offsetMs-h.clock.expiry.offsetMs > maxClockStepMs
-	return shard.ClusterTime{WallTime: wall, AgreedMs: agreedMs, IsSettled: !isJumpPending}
+	now.AgreedMs, now.IsSettled = agreedMs, !isJumpPending
+	return now
 }
 
 // BuildRecordOptions returns the present time, for the backup of a shard whose last Advance is logged.

@@ -29,7 +29,7 @@ const maxChangeLeadMs = history.MaxClockStepMs / 2
 func (s *Shard) readChangeTimeMs() int64 {
 	now := s.env.Host.ReadWallTime()
 	loggedMs := s.machine.getStore().GetHistory().GetTimeMs()
-	return min(max(min(now.OwnMs, now.EarliestMs+maxChangeLeadMs), now.EarliestMs, loggedMs), now.LatestMs)
+	return min(max(min(now.OwnMs, now.ChangeEarliestMs+maxChangeLeadMs), now.ChangeEarliestMs, loggedMs), now.ChangeLatestMs)
 }
 
 // canDateChange is false while readChangeTimeMs depends on the logged time, and an unapplied entry of an earlier term may have raised it.
@@ -38,7 +38,7 @@ func (s *Shard) canDateChange() bool {
 		return true
 	}
 	now := s.env.Host.ReadWallTime()
-	return now.LatestMs-now.EarliestMs <= maxChangeLeadMs
+	return now.ChangeLatestMs-now.ChangeEarliestMs <= maxChangeLeadMs
 }
 
 // addChangeTime returns the entry for an encoded command, which is valid until the next call.

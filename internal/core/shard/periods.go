@@ -13,7 +13,7 @@ import (
 // hasOpenPeriod reports that listing starts a period that may have ended by its caller's clock, and that the applied
 // entries do not close. A caller whose end_time is beyond any lead of its clock asks for the changes so far.
 func (s *Shard) hasOpenPeriod(listing command.ListChangesArguments) bool {
-	if !listing.Cursor.IsZero() || listing.EndMs > s.env.Host.ReadWallTime().LatestMs+command.MaxRequestIDLead.Milliseconds() {
+	if !listing.Cursor.IsZero() || listing.EndMs > s.env.Host.ReadWallTime().ChangeLatestMs+command.MaxRequestIDLead.Milliseconds() {
 		return false
 	}
 	records := s.machine.getStore().GetHistory()

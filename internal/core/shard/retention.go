@@ -24,6 +24,9 @@ type ClusterTime struct {
 	AgreedMs int64
 	// IsSettled means that the clocks agree, and that AgreedMs ignores no jump forward.
 	IsSettled bool
+	// ChangeEarliestMs and ChangeLatestMs bound the time of a change. While only a minority answers, all of whose
+	// clocks may be wrong, they also include the bounds from when most nodes answered.
+	ChangeEarliestMs, ChangeLatestMs int64
 }
 
 // getRetentionMs returns the retention that an Advance applies now, or 0 until the node has a map. An expiry records
