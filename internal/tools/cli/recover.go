@@ -47,6 +47,8 @@ A node refuses while an earlier machine could return with an old disk that it ta
 node cannot tell its machine from an identical clone: power off the original of every cloned or moved node in
 the cluster, also of one that is down or healthy, then pass --rebooted.
 For a node that has moved, reboot or power off the earlier machine, then name the node in --fenced.
+Never start an original's data directory again: delete it, or disable its service before the reboot. Its
+shutdown record survives the reboot, and would let it serve without the writes of the trusted nodes.
 
 A node that was shut down beside dead nodes counts only together with the nodes that were running then, because
 an image of its disk could later serve with those. If they cannot return, delete every image and snapshot that
