@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"time"
 
 	"bunting.example/wqkv/internal/core/archive"
 	"bunting.example/wqkv/internal/core/engine"
@@ -69,10 +68,14 @@ func (n *Node) findDescriptor(ctx context.Context, shard quorum.ShardID, name ar
 		return nil, dropped, err
 	}
 	defer view.Release()
+	now, err := n.ReadTimeBounds(ctx)
+	if err != nil {
+		return nil, dropped, err
+	}
 	for file := range view.Outcomes.GetCatalog().ListFiles(archive.AllHashes) {
 		if file.Name == name {
 			dropped = file.Summary
-			dropped.MaxTime = archive.ConvertTime(view.Outcomes.ComputeDropHorizonMs(file.MaxTime, time.Now().UnixMilli())) - 1
+			dropped.MaxTime = archive.ConvertTime(view.Outcomes.ComputeDropHorizonMs(file.MaxTime, now.LatestMs)) - 1
 			return file, dropped, nil
 		}
 	}

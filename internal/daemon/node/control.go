@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -75,6 +76,27 @@ func (n *Node) NewRequestID(ctx context.Context) (command.RequestID, error) {
 	return queryLoop(ctx, n, func(e *engine.Engine) (command.RequestID, error) {
 		return e.BuildRequestID(rand.Uint64(), rand.Uint64()), nil
 	})
+}
+
+// ReadTimeBounds returns the present time by the clocks of the nodes that answer.
+func (n *Node) ReadTimeBounds(ctx context.Context) (engine.TimeBounds, error) {
+	return queryLoop(ctx, n, func(e *engine.Engine) (engine.TimeBounds, error) { return e.ReadTimeBounds(), nil })
+}
+
+// ErrNoPeerClock is an error of WaitForTimeBounds.
+var ErrNoPeerClock = errors.New("this node has no reading of another node's clock")
+
+// WaitForTimeBounds is ReadTimeBounds for a time that is stored. It waits until another node's clock answers.
+func (n *Node) WaitForTimeBounds(ctx context.Context) (engine.TimeBounds, error) {
+	for {
+		bounds, err := n.ReadTimeBounds(ctx)
+		if bounds.HasPeerClock {
+			return bounds, nil
+		}
+		if err != nil || !timeutil.Sleep(ctx, pollInterval) {
+			return bounds, ErrNoPeerClock
+		}
+	}
 }
 
 // GetStatus returns the state of the engine. It visits every shard, and a readiness check needs no

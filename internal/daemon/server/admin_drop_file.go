@@ -68,13 +68,21 @@ func (s *server) DropArchiveFile(ctx context.Context, request *connect.Request[w
 	if !request.Msg.Confirm {
 		return connect.NewResponse(response), nil
 	}
+	now, err := s.node.WaitForTimeBounds(ctx)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
 	if !file.IsHistory {
+		// The horizon must cover the present, and never falls.
+		if err := now.CheckAgreement(); err != nil {
+			return nil, newError(connect.CodeFailedPrecondition, "%v; the shard would refuse writes until the latest of them, so correct the clocks first", err)
+		}
 		_, err = s.changeSettings(ctx, func(current *placement.Map) (*placement.Map, error) { return current.RequireFirstSend(), nil })
 		if err != nil {
 			return nil, annotateError(err, "set require_first_sent_at")
 		}
 	}
-	drop := command.DropFileArguments{Name: name, UnixMs: time.Now().UnixMilli()}.BuildCommand()
+	drop := command.DropFileArguments{Name: name, UnixMs: now.LatestMs}.BuildCommand()
 	// A rejection means that the catalog no longer lists the file, as after a resend of this entry.
 	if _, err := s.node.Router().DoOnShard(ctx, quorum.ShardID(file.Shard), &drop); err != nil {
 		return nil, annotateError(dataapi.ConvertRouterError(err), "drop the file")

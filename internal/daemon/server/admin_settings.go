@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/base/timeutil"
 	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/daemon/node"
 )
 
 // The interval doubles, because each poll asks every node for its status.
@@ -33,11 +35,20 @@ func (s *server) SetSettings(ctx context.Context, request *connect.Request[wqkvv
 	}
 	clusterMap, err := s.changeSettings(ctx, func(current *placement.Map) (*placement.Map, error) {
 		next, err := current.ChangeSettings(request.Msg.Values, request.Msg.Confirm)
-		if err == nil {
-			next.NoteRetentionEnd(current, time.Now().UnixMilli())
+		if err != nil || next.HistoryRetention <= current.HistoryRetention {
+			return next, err
 		}
-		return next, err
+		now, err := s.node.WaitForTimeBounds(ctx)
+		if err != nil {
+			return nil, err
+		}
+		// A later time would delete changes that both retentions keep.
+		next.NoteRetentionEnd(current, now.EarliestMs)
+		return next, nil
 	})
+	if errors.Is(err, node.ErrNoPeerClock) {
+		return nil, connect.NewError(connect.CodeUnavailable, node.ErrNoPeerClock)
+	}
 	if err != nil {
 		return nil, err
 	}
