@@ -70,6 +70,8 @@ type Map struct {
 	Shards []Shard // indexed by ShardID; 0 is the system shard
 
 	nodeIndex map[quorum.NodeID]int // nil in a Map written as a literal
+	// removedCount of Nodes are tombstones. Routers need the others' number for each late operation.
+	removedCount int
 }
 
 // DeriveNodeID returns the nonzero ID of the first node of a cluster that is called name.
@@ -86,6 +88,9 @@ func (m *Map) Supports(version protocol.Version) bool {
 func (m *Map) HasInitialPlacement() bool {
 	return m.Version == 1 || !slices.ContainsFunc(m.Nodes, func(node Node) bool { return node.InitBootID == 0 || node.State != Active })
 }
+
+// CountCurrentNodes returns the number of nodes that are not removed.
+func (m *Map) CountCurrentNodes() int { return len(m.Nodes) - m.removedCount }
 
 // CountDataShards returns the number of shards other than the system shard.
 func (m *Map) CountDataShards() int { return len(m.Shards) - 1 }
@@ -120,8 +125,12 @@ func (m *Map) FindNodeByName(name string) *Node {
 
 func (m *Map) buildNodeIndex() {
 	m.nodeIndex = make(map[quorum.NodeID]int, len(m.Nodes))
+	m.removedCount = 0
 	for index, node := range m.Nodes {
 		m.nodeIndex[node.ID] = index
+		if node.State == Removed {
+			m.removedCount++
+		}
 	}
 }
 

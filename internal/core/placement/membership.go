@@ -166,6 +166,7 @@ func (m *Map) setNodeState(name string, state NodeState) error {
 	node, err := m.findCurrentNode(name)
 	if err == nil {
 		node.State = state
+		m.buildNodeIndex()
 	}
 	return err
 }

@@ -39,7 +39,7 @@ const (
 func (r *route) getFanIn() int { return computeFanIn(r.clusterMap) }
 
 func computeFanIn(clusterMap *placement.Map) int {
-	return min(max(len(clusterMap.Nodes)/nodesPerFanIn, 1), maxFanIn)
+	return min(max(clusterMap.CountCurrentNodes()/nodesPerFanIn, 1), maxFanIn)
 }
 
 // mayAwaitQuorum reports that the shard of op, which has given no answer for waited, is probably electing a leader among members that this router reaches.

@@ -1,11 +1,13 @@
 package core
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/core/quorum"
 )
 
@@ -233,5 +235,28 @@ func TestUnusedDegradedNodeOfLargeClusterIsPingedRarely(t *testing.T) {
 	}
 	if pingCount != 1 {
 		t.Errorf("the node got %d pings in 900 ms; expected 1", pingCount)
+	}
+}
+
+// K462: the tombstones of replaced nodes gave a small cluster the limits of a large one.
+func TestFanInIgnoresRemovedNodes(t *testing.T) {
+	clusterMap := newFixture(t).clusterMap
+	name := clusterMap.Nodes[0].Name
+	for index := range 2 * nodesPerFanIn {
+		replacement := placement.Node{Name: fmt.Sprint("replacement", index), Address: fmt.Sprintf("replacement%d:1", index)}
+		var err error
+		if clusterMap, err = clusterMap.ReplaceNode(name, replacement); err != nil {
+			t.Fatal(err)
+		}
+		name = replacement.Name
+	}
+	decoded, err := placement.Decode(clusterMap.Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, checked := range []*placement.Map{clusterMap, decoded} {
+		if fanIn, nodeCount := computeFanIn(checked), checked.CountCurrentNodes(); fanIn != 1 || nodeCount != 6 {
+			t.Errorf("the fan-in is %d for %d nodes, expected 1 for 6", fanIn, nodeCount)
+		}
 	}
 }
