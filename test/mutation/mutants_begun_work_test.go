@@ -10,7 +10,7 @@ func init() {
 		{name: "credit_is_new_work", file: queue, original: "case kind.IsBegunWork():", replacement: "case false:", testName: priorityTest},
 		{name: "closing_is_new_work", file: queue, original: "case kind.IsClosing():", replacement: "case false:", testName: priorityTest},
 		{name: "credits_starve_new_work", file: queue, original: "if !q.classes[later].IsEmpty() {", replacement: "if false {", testName: priorityTest},
-		{name: "queue_delay_is_unbounded", file: queue, original: "delay > maxQueueDelay ||", testName: "TestQueueDelayIsBoundedWithManyClients"},
+		{name: "queue_delay_is_unbounded", file: queue, original: "now-r.queuedAt > maxQueueDelay ||", testName: "TestQueueDelayIsBoundedWithManyClients"},
 		{name: "queue_ignores_timeout", file: queue, original: "r.Deadline != 0 &&", replacement: "false &&", testName: "TestQueueDelayIsBoundedWithManyClients"},
 		{name: "credit_has_deadline", file: queue, original: "request.Deadline = 0", testName: "TestRequestAfterItsDeadlineIsNotStarted"},
 		{name: "late_request_starts", file: "core/engine/admission.go", original: "request.Deadline != 0 &&", replacement: "false &&", testName: "TestRequestAfterItsDeadlineIsNotStarted"},

@@ -20,7 +20,7 @@ const (
 )
 
 type largeWrites struct {
-	queue      admission.Queue[Request]
+	queue      admission.Queue[queuedRequest]
 	window     admission.ByteWindow[Ticket]
 	throughput admission.Throughput
 	sampleAt   time.Duration
@@ -47,7 +47,7 @@ func (e *Engine) routeRequest(request *Request) {
 		e.scratch.result = buildExhausted(command.RefusalQueueFull, command.QueueFullMessage)
 		e.respond(request.Ticket, &e.scratch.result)
 	default:
-		queued := *request
+		queued := queuedRequest{Request: *request, queuedAt: now}
 		queued.Body = slices.Clone(request.Body)
 		large.queue.Push(request.Client, queued, admission.GetWeight(len(queued.Body)), now)
 	}
@@ -75,9 +75,13 @@ func (e *Engine) startLargeWrite(request Request) {
 func (e *Engine) startLargeWrites() {
 	large, now := &e.largeWrites, e.now.Monotonic
 	for startedWeight := 0; !large.queue.IsEmpty() && startedWeight < e.options.MaxIterationWeight && large.window.GetStartTime(now) <= now; {
-		request, _ := large.queue.Pop(now)
-		startedWeight += request.getWeight()
-		e.startLargeWrite(request)
+		queued, _ := large.queue.Pop(now)
+		if queued.exceedsTimeoutShare(now) {
+			e.refuseForOverload(queued.Ticket)
+			continue
+		}
+		startedWeight += queued.getWeight()
+		e.startLargeWrite(queued.Request)
 	}
 }
 

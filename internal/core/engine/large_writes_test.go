@@ -3,6 +3,7 @@ package engine_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/engine"
@@ -68,5 +69,26 @@ func TestLargeWritesThatAreQueuedAtAHandoverAreRedirected(t *testing.T) {
 	read := c.ExpectStatus(c.Submit(2, scripted.BuildGet()), command.StatusOK)
 	if redirectCount == 0 || read.Version != lastVersion {
 		t.Fatalf("the key has version %d after %d redirects, expected %d and some redirects", read.Version, redirectCount, lastVersion)
+	}
+}
+
+// K451: large writes waited for up to their whole timeout, and then finished too late.
+func TestLargeWriteWaitsForAQuarterOfItsTimeoutAtMost(t *testing.T) {
+	const timeout, writeCount = time.Second, 40
+	c := startLargeWriteCluster(t)
+	c.timeout = timeout
+	short := c.submitLargePuts(1, writeCount)
+	c.timeout = 10 * timeout
+	long := c.submitLargePuts(2, writeCount)
+	c.timeout = 0
+	c.ExpectStatus(short[0], command.StatusOK)
+	c.Now += timeout / 3
+	for _, write := range long {
+		c.ExpectStatus(write, command.StatusOK)
+	}
+	for _, write := range short[writeCount/2:] {
+		if refusal := c.ExpectStatus(write, command.StatusExhausted).Refusal; refusal != command.RefusalQueueFull {
+			t.Fatalf("the refusal is %v, expected %v", refusal, command.RefusalQueueFull)
+		}
 	}
 }

@@ -224,8 +224,12 @@ func (e *Engine) popRequests(class requestClass, maxWeight int) []Request {
 }
 
 func (r *queuedRequest) isExpired(now time.Duration) bool {
-	delay := now - r.queuedAt
-	return delay > maxQueueDelay || r.Deadline != 0 && delay > (r.Deadline-r.queuedAt)/queueTimeoutDivisor
+	return now-r.queuedAt > maxQueueDelay || r.exceedsTimeoutShare(now)
+}
+
+// exceedsTimeoutShare reports that r has waited so long that it might finish after its caller's deadline.
+func (r *queuedRequest) exceedsTimeoutShare(now time.Duration) bool {
+	return r.Deadline != 0 && now-r.queuedAt > (r.Deadline-r.queuedAt)/queueTimeoutDivisor
 }
 
 // respond may be called with one result for several tickets.
