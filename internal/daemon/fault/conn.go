@@ -101,6 +101,21 @@ func (c *conn) CountQueuedBytes() int {
 	return count
 }
 
+// GetSegmentBytes returns the segment size of the simulated link while its bandwidth is limited, and otherwise that of the socket, or 0.
+func (c *conn) GetSegmentBytes() int {
+	c.mutex.Lock()
+	isLimited := c.faults.bitsPerSecond > 0
+	c.mutex.Unlock()
+	if isLimited {
+		return SegmentBytes
+	}
+	socket, ok := c.Conn.(*poll.Socket)
+	if !ok {
+		return 0
+	}
+	return socket.GetSegmentBytes()
+}
+
 func (c *conn) updateIntercepted() {
 	c.intercepted.Store(c.faults != connFaults{} || c.delivering)
 }

@@ -117,3 +117,13 @@ func TestNilInjectorInjectsNothing(t *testing.T) {
 		t.Fatal("nil injector changed the connection")
 	}
 }
+
+func TestLimitedLinkReportsItsSegmentSize(t *testing.T) {
+	for bitsPerSecond, expected := range map[uint64]int{0: 0, 500_000: SegmentBytes} {
+		runWithLink(t, Settings{BitsPerSecond: bitsPerSecond}, func(t *testing.T, _ *Injector, local, _ net.Conn) {
+			if actual := local.(*conn).GetSegmentBytes(); actual != expected {
+				t.Errorf("a link of %d bit/s has segments of %d bytes, expected %d", bitsPerSecond, actual, expected)
+			}
+		})
+	}
+}

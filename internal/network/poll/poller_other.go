@@ -32,6 +32,7 @@ func (*Poller) ServeBriefly()                     {}
 func (*Poller) Close()                            {}
 func (*Socket) Watch(func(), int) <-chan struct{} { return nil }
 func (*Socket) CountQueuedBytes() int             { return 0 }
+func (*Socket) GetSegmentBytes() int              { return 0 }
 
 func (p *Poller) Wake() {
 	select {

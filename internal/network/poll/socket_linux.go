@@ -224,6 +224,17 @@ func (s *Socket) performIO(call uintptr, buffer []byte) (int, unix.Errno) {
 // CountQueuedBytes returns the size of the backlog.
 func (s *Socket) CountQueuedBytes() int { return int(s.backlogBytes.Load()) }
 
+// GetSegmentBytes returns the maximum segment size that TCP now uses, or 0 unless the socket is attached and open.
+func (s *Socket) GetSegmentBytes() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	segmentBytes, err := unix.GetsockoptInt(s.descriptor, unix.IPPROTO_TCP, unix.TCP_MAXSEG)
+	if err != nil {
+		return 0
+	}
+	return segmentBytes
+}
+
 func (s *Socket) closeIfStalled(now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
