@@ -11,3 +11,6 @@ By that estimate, the defaults allow 82,000 entries, or a few MiB of outcomes be
 
 **The change.** The bound is the same. The oracle now measures the outcomes of the entries that were appended behind more than 256 uncommitted ones, and leaves only those out, until the tails have shrunk below their size.
 A run without such a backlog is checked exactly as before, and so is the history in every run. With that change the seed passes on `70810a81`, where 19,712 of its 25,549 bytes are of the burst. On later commits it takes another course.
+
+**A review** confirmed the verdict, but found the exception too wide: a leader that ignored a full tail behind a backlog would have passed with any size. An entry is now left out only if the committed tail had room when it was appended,
+and the backlog was at most twice the limit on pending requests. Every byte that leaves the tails reduces the exception. The seed still passes on `70810a81`.

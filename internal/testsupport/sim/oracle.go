@@ -29,8 +29,8 @@ type logEntry struct {
 	parent     *logEntry
 	payload    []byte
 	appendedAt time.Duration
-	// uncommittedCount is the number of uncommitted entries before this one when it was appended.
-	uncommittedCount int
+	// isOfBurst is the result of isInBurst when the entry was appended.
+	isOfBurst bool
 	// config is in force from this entry or an ancestor.
 	config *configEntry
 	// flushedOn contains the nodes that have ever flushed the entry.
@@ -119,7 +119,7 @@ func (o *shardOracle) recordEntry(observed *process, index uint64, seen replica.
 	}
 	parent := o.findEntry(replica.Position{Term: seen.PreviousTerm, Index: index - 1})
 	added := &logEntry{position: position, parent: parent, payload: slices.Clone(seen.Payload), config: parent.config, appendedAt: c.now}
-	added.uncommittedCount = int(parent.position.Index) - len(o.committed)
+	added.isOfBurst = o.isInBurst(parent)
 	o.entries[position] = added
 	if seen.IsConfig {
 		config, err := seen.DecodeConfig()

@@ -15,7 +15,7 @@ const (
 // tailHistory measures the outcomes of bursts. A leader judges a write by its applied tail, and after
 // an outage it can append about twice its limit on pending requests before its first commit.
 type tailHistory struct {
-	// burstBytes is at least the part of the tails of outcomes that entries beyond maxUnappliedCount have added.
+	// burstBytes is what the entries of bursts have added to the tails of outcomes, less all that has left the tails since.
 	burstBytes int64
 	// lastOutcomeBytes is the size of those tails before the last entry, which was of a burst if wasBurst.
 	lastOutcomeBytes int64
@@ -24,12 +24,21 @@ type tailHistory struct {
 
 // noteOutcomeBytes takes the size of the tails of outcomes before the application of next.
 func (h *tailHistory) noteOutcomeBytes(outcomeBytes int64, next *logEntry) {
-	if h.wasBurst {
-		h.burstBytes += max(outcomeBytes-h.lastOutcomeBytes, 0)
+	addedBytes := outcomeBytes - h.lastOutcomeBytes
+	if h.wasBurst || addedBytes < 0 {
+		h.burstBytes = max(h.burstBytes+addedBytes, 0)
 	}
-	h.burstBytes = min(h.burstBytes, outcomeBytes)
 	h.lastOutcomeBytes = outcomeBytes
-	h.wasBurst = next.uncommittedCount > maxUnappliedCount
+	h.wasBurst = next.isOfBurst
+}
+
+// isInBurst reports that a leader may now append after parent an entry that maxUnappliedRecordBytes does not cover.
+// The committed tail must still have room, and the backlog must be within the leader's own bound.
+func (o *shardOracle) isInBurst(parent *logEntry) bool {
+	options := &o.cluster.options
+	uncommittedCount := int(parent.position.Index) - len(o.committed)
+	return uncommittedCount > maxUnappliedCount && uncommittedCount/2 <= options.MaxPendingRequests &&
+		o.store.GetOutcomes().GetTailBytes() <= options.MaxTailBytes
 }
 
 // checkTailBounds precedes the application of request. A frozen tail must fit a file, and
