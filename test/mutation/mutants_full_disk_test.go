@@ -37,3 +37,10 @@ func init() {
 			original: "max(s.state.leadingSince, s.history.capacityHandoverAt)", replacement: "s.state.leadingSince",
 		})
 }
+
+func init() {
+	mutants = append(mutants, mutant{
+		name: "returning_member_hides_its_successor", file: "core/placement/membership.go", testPackage: "core/placement",
+		testName: "TestSuccessorOfAReturningMemberIsNoCoMember", original: " && !s.maySucceedReturningMember(old, member)",
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"bunting.example/wqkv/internal/base/protocol"
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
 func TestCoMembersExcludeEveryLaterMember(t *testing.T) {
@@ -33,5 +34,29 @@ func TestCoMembersExcludeEveryLaterMember(t *testing.T) {
 	}
 	if requireMap(t)(Decode(third.EncodeFor(protocol.Version5))).Shards[1].CoMembers != nil {
 		t.Fatal("a map of version 5 has CoMembers, expected nil")
+	}
+}
+
+// The node a returns in place of b, and has kept its files for f. So f succeeds b, and any node that left in between.
+func TestSuccessorOfAReturningMemberIsNoCoMember(t *testing.T) {
+	const a, b, c, d, e, f, g = 1, 2, 3, 4, 5, 6, 7
+	for name, memberLists := range map[string][][]quorum.NodeID{
+		"direct return":             {{f, b, c, d, e}, {f, a, c, d, e}},
+		"return after another move": {{f, b, c, d, e}, {f, g, c, d, e}, {f, a, c, d, e}},
+	} {
+		current := &Map{Shards: []Shard{{Members: []quorum.NodeID{a, b, c, d, e}}}}
+		for _, members := range memberLists {
+			next := &Map{Shards: []Shard{{Members: members}}}
+			next.ProtocolVersion = protocol.Version6
+			next.recordPreviousMembers(current)
+			current = next
+		}
+		shard := current.Shards[0]
+		for _, member := range shard.Members {
+			expected := member != a && member != f
+			if shard.IsCoMember(b, member) != expected {
+				t.Errorf("%s: IsCoMember(%d, %d) is %v, expected %v", name, b, member, !expected, expected)
+			}
+		}
 	}
 }

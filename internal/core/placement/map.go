@@ -46,8 +46,9 @@ type Shard struct {
 	Members []quorum.NodeID
 	// Previous contains earlier intended members, newest first, to find a shard that has not moved yet.
 	Previous []quorum.NodeID
-	// CoMembers has, for each of Previous, the indexes of the Members that have been intended since before it left.
-	// The others may be its successors. It is nil if none is known, as below protocol version 6.
+	// CoMembers has, for each of Previous, the indexes of the Members that have been intended since before it left,
+	// and succeed no member that has returned since. The others may be its successors.
+	// It is nil if none is known, as below protocol version 6.
 	CoMembers []quorum.Set
 }
 

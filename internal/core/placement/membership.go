@@ -295,10 +295,19 @@ func (s *Shard) recordCoMembers(old *Shard) {
 	for _, previous := range s.Previous {
 		var coMembers quorum.Set
 		for index, member := range s.Members {
-			if slices.Contains(old.Members, previous) && slices.Contains(old.Members, member) || old.IsCoMember(previous, member) {
+			wasIntendedBeside := slices.Contains(old.Members, previous) && slices.Contains(old.Members, member) || old.IsCoMember(previous, member)
+			if wasIntendedBeside && !s.maySucceedReturningMember(old, member) {
 				coMembers = coMembers.With(index)
 			}
 		}
 		s.CoMembers = append(s.CoMembers, coMembers)
 	}
+}
+
+// maySucceedReturningMember reports that one of old.Previous is a member again, and may have kept its files for member.
+// That copy now replaces a leaving node's, so the leaving node must wait for member instead.
+func (s *Shard) maySucceedReturningMember(old *Shard, member quorum.NodeID) bool {
+	return slices.ContainsFunc(old.Previous, func(previous quorum.NodeID) bool {
+		return slices.Contains(s.Members, previous) && !old.IsCoMember(previous, member)
+	})
 }
