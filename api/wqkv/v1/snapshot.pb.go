@@ -309,6 +309,8 @@ type ShardPart struct {
 	HasLedgerState bool `protobuf:"varint,43,opt,name=has_ledger_state,json=hasLedgerState,proto3" json:"has_ledger_state,omitempty"`
 	// From protocol version 6, in the first part: the shard has never had the outcome of an idempotency key without first_sent_at.
 	HasOnlyDatedRecords bool `protobuf:"varint,136,opt,name=has_only_dated_records,json=hasOnlyDatedRecords,proto3" json:"has_only_dated_records,omitempty"`
+	// From protocol version 6, in the first part: a time after the timestamp of every outcome and transfer in transit, or 0 if one has none.
+	IdentityBoundMs int64 `protobuf:"varint,204,opt,name=identity_bound_ms,json=identityBoundMs,proto3" json:"identity_bound_ms,omitempty"`
 	// With reads_implied_links: the floor of the empty outbox to each of the shards 1 to implied_link_count that links lacks.
 	ImpliedLinkFloor uint64 `protobuf:"varint,200,opt,name=implied_link_floor,json=impliedLinkFloor,proto3" json:"implied_link_floor,omitempty"`
 	ImpliedLinkCount uint32 `protobuf:"varint,201,opt,name=implied_link_count,json=impliedLinkCount,proto3" json:"implied_link_count,omitempty"`
@@ -507,6 +509,13 @@ func (x *ShardPart) GetHasOnlyDatedRecords() bool {
 	return false
 }
 
+func (x *ShardPart) GetIdentityBoundMs() int64 {
+	if x != nil {
+		return x.IdentityBoundMs
+	}
+	return 0
+}
+
 func (x *ShardPart) GetImpliedLinkFloor() uint64 {
 	if x != nil {
 		return x.ImpliedLinkFloor
@@ -673,7 +682,7 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\x0eformat_version\x18\n" +
 	" \x01(\rR\rformatVersion\x12,\n" +
 	"\x12max_format_version\x18\v \x01(\rR\x10maxFormatVersion\x12/\n" +
-	"\x13reads_implied_links\x18\xc8\x01 \x01(\bR\x11readsImpliedLinks\"\xb2\b\n" +
+	"\x13reads_implied_links\x18\xc8\x01 \x01(\bR\x11readsImpliedLinks\"\xdf\b\n" +
 	"\tShardPart\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.wqkv.v1.EntryR\aentries\x12\x1f\n" +
@@ -704,7 +713,8 @@ const file_wqkv_v1_snapshot_proto_rawDesc = "" +
 	"\x0farchive_catalog\x18) \x01(\fR\x0earchiveCatalog\x12/\n" +
 	"\ahistory\x18* \x01(\v2\x15.wqkv.v1.ShardHistoryR\ahistory\x12(\n" +
 	"\x10has_ledger_state\x18+ \x01(\bR\x0ehasLedgerState\x124\n" +
-	"\x16has_only_dated_records\x18\x88\x01 \x01(\bR\x13hasOnlyDatedRecords\x12-\n" +
+	"\x16has_only_dated_records\x18\x88\x01 \x01(\bR\x13hasOnlyDatedRecords\x12+\n" +
+	"\x11identity_bound_ms\x18\xcc\x01 \x01(\x03R\x0fidentityBoundMs\x12-\n" +
 	"\x12implied_link_floor\x18\xc8\x01 \x01(\x04R\x10impliedLinkFloor\x12-\n" +
 	"\x12implied_link_count\x18\xc9\x01 \x01(\rR\x10impliedLinkCount\"\x8b\x01\n" +
 	"\fShardHistory\x12\x1a\n" +

@@ -95,10 +95,17 @@ const (
 	RestoreChainedRecords RestoreStep = 78
 	// RestoreBackupTime tells a restoring shard that every write which the backup lacks was proposed after HorizonMs. It needs protocol version 6.
 	RestoreBackupTime RestoreStep = 144
+	// RestoreIdentityBound tells a restoring shard that every outcome which follows has a timestamp before HorizonMs, unless that is 0.
+	// It needs protocol version 6.
+	RestoreIdentityBound RestoreStep = 204
 )
 
 func (s RestoreStep) isKnown() bool {
-	return s <= RestoreRequestHorizon || s.needsVersion5() || s == RestoreBackupTime
+	return s <= RestoreRequestHorizon || s.needsVersion5() || s.needsVersion6()
+}
+
+func (s RestoreStep) needsVersion6() bool {
+	return s == RestoreBackupTime || s == RestoreIdentityBound
 }
 
 func (s RestoreStep) needsVersion5() bool {

@@ -202,9 +202,14 @@ func (s *State) RestoreArchived(record archive.Record) bool {
 
 func (s *State) restoreToTail(id Identity, first First, time archive.Time) {
 	s.mayHaveUnkeyedRecords = s.mayHaveUnkeyedRecords || mayBeUnkeyed(id, first)
-	s.noteUndatedRecord(time) // a backup does not say which of its records are
+	latestIdentityTime := s.latestIdentityTime
 	newest, found := s.findRetained(id)
 	if !found || newest != first {
 		s.addToTail(id, first, time)
+	}
+	if s.isRestoringDatedRecords {
+		s.latestIdentityTime = latestIdentityTime // time can be that of a Freeze in the old cluster
+	} else {
+		s.noteUndatedRecord(time) // the backup does not say which of its records are
 	}
 }

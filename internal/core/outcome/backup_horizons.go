@@ -135,6 +135,7 @@ func (s *State) RestoreHorizons(step *command.RestoreArguments) bool {
 // FinishRestore follows the last step of a restore. The tool of commit ef65440 sends no Horizons, so the shard
 // then assumes that every first_sent_at that the old cluster could admit until the restore may be forgotten.
 func (s *State) FinishRestore() {
+	s.SetRestoredIdentityBound(0)
 	if s.legacy == nil && s.version7HorizonMs == 0 {
 		s.sentHorizonMs = max(s.sentHorizonMs, s.idempotencyHorizonMs, s.lostHorizonMs)
 	}

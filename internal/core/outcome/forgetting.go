@@ -31,6 +31,8 @@ type forgettingState struct {
 	latestUndatedTime archive.Time
 	// hasUndatedTail means that the next Freeze dates such a record.
 	hasUndatedTail bool
+	// isRestoringDatedRecords means that latestIdentityTime already covers every record of the restore in progress.
+	isRestoringDatedRecords bool
 }
 
 // EnableVersion6Rules follows the load of a shard's version, and converts nothing.
@@ -111,6 +113,30 @@ func (r *retentionState) ComputeDropHorizonMs(maxTime archive.Time, nowMs int64)
 // HasOnlyDatedRecords reports that the time of each record covers its identity's timestamp. It is false below protocol version 6.
 func (s *View) HasOnlyDatedRecords() bool { return s.hasVersion6Rules && !s.hasUndatedRecords }
 
+// ComputeIdentityBoundMs returns a time after the timestamp of every record, and of the transfers in unsettled, which a
+// backup can turn into records. It returns 0 if one of them has no timestamp.
+func (s *View) ComputeIdentityBoundMs(unsettled []Digest) int64 {
+	if !s.HasOnlyDatedRecords() {
+		return 0
+	}
+	boundMs := convertHorizonMs(s.latestIdentityTime + 1)
+	for _, digest := range unsettled {
+		if digest.isUndated() {
+			return 0
+		}
+		boundMs = max(boundMs, digest.getIdentityMs()+1)
+	}
+	return boundMs
+}
+
+// SetRestoredIdentityBound executes command.RestoreIdentityBound.
+func (s *State) SetRestoredIdentityBound(boundMs int64) {
+	s.isRestoringDatedRecords = s.hasVersion6Rules && boundMs > 0
+	if s.isRestoringDatedRecords {
+		s.noteIdentityTime(archive.ConvertTime(boundMs - 1))
+	}
+}
+
 // NeedsPresumedCancellation reports whether PresumeCancellation would add a record.
 // An expired request ID needs none. A first_sent_at does, since the write itself may have a later one than its Resolve.
 func (s *State) NeedsPresumedCancellation(digest *Digest) bool {
@@ -161,6 +187,9 @@ func (s *State) mayHaveForgotten(digest *Digest, firstSentMs int64) bool {
 func (f *forgettingState) yieldForgetting(yield stateformat.YieldSection) bool {
 	payload := binary.AppendUvarint(nil, uint64(f.latestIdentityTime))
 	payload = codec.AppendBool(binary.AppendUvarint(payload, uint64(f.latestUndatedTime)), f.hasUndatedTail)
+	if f.isRestoringDatedRecords {
+		payload = codec.AppendBool(payload, true)
+	}
 	return slices.Max(payload) == 0 || yield(stateformat.LatestIdentitySection, payload)
 }
 
@@ -168,4 +197,5 @@ func (f *forgettingState) readForgetting(fields *codec.Reader) {
 	f.latestIdentityTime = archive.ReadTime(fields)
 	f.latestUndatedTime = archive.ReadTime(fields)
 	f.hasUndatedTail = fields.Bool()
+	f.isRestoringDatedRecords = fields.Len() > 0 && fields.Bool()
 }

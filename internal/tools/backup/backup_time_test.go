@@ -38,3 +38,19 @@ func TestNoteSaysWhenCapturesNeedExpiresAt(t *testing.T) {
 		}
 	}
 }
+
+func TestIdentityBoundNeedsSnapshotOfOnlyDatedShards(t *testing.T) {
+	for name, test := range map[string]struct {
+		consistency              Consistency
+		otherBoundMs, expectedMs int64
+	}{
+		"snapshot":      {ConsistencySnapshot, 5, 7},
+		"undated shard": {ConsistencySnapshot, 0, 0},
+		"salvage":       {ConsistencyNone, 5, 0},
+	} {
+		verified := Backup{Manifest: &Manifest{Consistency: test.consistency}, shards: []verifiedShard{{identityBoundMs: 7}, {identityBoundMs: test.otherBoundMs}}}
+		if boundMs := verified.getIdentityBoundMs(); boundMs != test.expectedMs {
+			t.Errorf("%s: the bound is %d, expected %d", name, boundMs, test.expectedMs)
+		}
+	}
+}
