@@ -34,7 +34,7 @@ func TestHAProxyUsesLiveNodesIfNoneIsReady(t *testing.T) {
 		routertest.WaitUntil(t, "a survivor is unready", func() bool { return postJSON(address, "/readyz", "") == http.StatusServiceUnavailable })
 	}
 	// HAProxy presumes a server ready until its first check, so the added rule rejects connections until then.
-	address, _ := startBalancer(t, "haproxy", cluster, "    bind ", "    tcp-request connection reject if { nbsrv(wqkv) gt 0 }\n    bind ")
+	address, _ := startBalancer(t, "haproxy", cluster, "    bind ", "    tcp-request connection reject if { nbsrv(wqkv_ready) gt 0 }\n    bind ")
 	routertest.WaitUntil(t, "a survivor gets a call", func() bool { return postJSON(address, "/wqkv.v1.KV/Get", "{}") == http.StatusBadRequest })
 }
 

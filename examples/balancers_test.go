@@ -62,6 +62,10 @@ func listAddresses(cluster *devcluster.Cluster) (addresses []string) {
 // startBalancer runs haproxy or nginx with its example configuration on free ports, and returns its addresses for gRPC and for JSON.
 // replacements has pairs of old and new text for the configuration.
 func startBalancer(t *testing.T, name string, cluster *devcluster.Cluster, replacements ...string) (grpcAddress, jsonAddress string) {
+	return startBalancerForAddresses(t, name, listAddresses(cluster), replacements...)
+}
+
+func startBalancerForAddresses(t *testing.T, name string, addresses []string, replacements ...string) (grpcAddress, jsonAddress string) {
 	requireCommand(t, name, "-v")
 	basePort, directory := clustertest.ReservePorts(t), t.TempDir()
 	grpcAddress, jsonAddress = fmt.Sprint("127.0.0.1:", basePort), fmt.Sprint("127.0.0.1:", basePort+1)
@@ -72,7 +76,7 @@ func startBalancer(t *testing.T, name string, cluster *devcluster.Cluster, repla
 		arguments = []string{"-f", path}
 	}
 	replacements = append(replacements, "127.0.0.1:7380", grpcAddress, "127.0.0.1:7381", jsonAddress)
-	for index, address := range listAddresses(cluster) {
+	for index, address := range addresses {
 		replacements = append(replacements, fmt.Sprint("127.0.0.1:", 7400+index), address)
 	}
 	config, err := os.ReadFile(filepath.Base(path))

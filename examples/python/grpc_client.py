@@ -38,6 +38,10 @@ def open_channel(target):
     options = [
         ("grpc.service_config", (pathlib.Path(__file__).parent.parent / "service_config.json").read_text()),
         ("grpc.max_receive_message_length", 65 << 20),  # the largest BatchGet response
+        # Without PINGs, a paused node's connection stays in use: its health stream reports nothing.
+        ("grpc.keepalive_time_ms", 4000),
+        ("grpc.keepalive_timeout_ms", 4000),
+        ("grpc.http2.max_pings_without_data", 0),  # also while no call is sent
     ]
     if "WQKV_TLS_CA" not in os.environ:
         return grpc.insecure_channel(target, options)
