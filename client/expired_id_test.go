@@ -7,17 +7,22 @@ import (
 
 	"bunting.example/wqkv/client"
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/outcome"
 	"bunting.example/wqkv/internal/router/routertest"
 )
 
-// expireRequestIDs makes the replicas of testKey refuse the request IDs of the next duration.
+// expireRequestIDs makes the shard of testKey refuse the request IDs of the next duration by its horizon.
 func expireRequestIDs(cluster *routertest.Cluster, duration time.Duration) {
+	refuseRequestIDs(cluster, duration, outcome.BuildExpiredRefusal())
+}
+
+func refuseRequestIDs(cluster *routertest.Cluster, duration time.Duration, refusal command.Result) {
 	endMs := time.Now().Add(duration).UnixMilli()
 	for _, replica := range cluster.ListReplicas(testKey) {
 		replica.SetScript(func(call *routertest.Call) {
 			body := call.Request.Body
 			if command.PeekKind(body).IsWrite() && command.PeekRequestID(body).UnixMilli() < endMs {
-				call.Reply(command.Result{Status: command.StatusExpired, Message: "request_id has expired"})
+				call.Reply(refusal)
 			} else {
 				call.Reply(call.Execute())
 			}
@@ -53,6 +58,16 @@ func TestRequestIDOfHoldIsNotReplaced(t *testing.T) {
 	expectValue(t, c, "100")
 }
 
+func TestRequestIDIsNotReplacedWhileNodeClocksAreAhead(t *testing.T) {
+	cluster, c := startCluster(t)
+	addDirectly(cluster, 100)
+	refuseRequestIDs(cluster, 8*time.Minute, command.Result{Status: command.StatusExpired, Message: "request_id is 1080000 ms old, and request_retention is 10m0s"})
+	_, err := c.Add(t.Context(), client.AddRequest{Key: testKey, Delta: 1})
+	expectError(t, err, client.ErrFailedPrecondition)
+	expectError(t, <-startUpdate(t.Context(), c, increment), client.ErrFailedPrecondition)
+	expectValue(t, c, "100")
+}
+
 func TestRequestIDOfUncertainWriteIsNotReplaced(t *testing.T) {
 	cluster, c := startCluster(t)
 	addDirectly(cluster, 100)
@@ -68,7 +83,7 @@ func TestRequestIDOfUncertainWriteIsNotReplaced(t *testing.T) {
 			}
 			id := command.PeekRequestID(call.Request.Body)
 			if isApplied[id] {
-				call.Reply(command.Result{Status: command.StatusExpired})
+				call.Reply(outcome.BuildExpiredRefusal())
 				return
 			}
 			result := call.Execute()

@@ -293,7 +293,7 @@ func (m *updateMerger) commit(request *command.Command) {
 		if isUncertain = isUncertain || errors.Is(err, ErrUnknown); !isUncertain {
 			m.clearPending()
 		}
-		m.needsReplacementID = !isUncertain && !isReplacement && failure.Reason == command.GetCause(command.StatusExpired, command.RefusalNone)
+		m.needsReplacementID = !isUncertain && !isReplacement && isBelowHorizon(err)
 		if !m.needsReplacementID {
 			m.handleFailure(ctx, failure)
 		}

@@ -192,7 +192,7 @@ func (c *Client) write(ctx context.Context, request preparedWrite) (WriteResult,
 	}
 	c.completeIdentity(&request)
 	result, err := c.router.Do(ctx, &request.Command)
-	if result.Status == command.StatusExpired && request.canReplaceID() {
+	if err != nil && request.canReplaceID() && isBelowHorizon(convertError(err)) {
 		request.RequestID = c.newReplacementID()
 		result, err = c.router.Do(ctx, &request.Command)
 	}

@@ -90,5 +90,8 @@ func (r Refusal) String() string { return formatEnum(refusalNames, "refusal", ui
 // QueueFullMessage is the Message of RefusalQueueFull.
 const QueueFullMessage = "the node is overloaded: its request queue is full"
 
+// BelowHorizonMessage is that of StatusExpired for a request ID below its shard's horizon. The Go client compares it, so it must not change.
+const BelowHorizonMessage = "request_id is older than request_retention or from before a restore; an earlier attempt may have been applied"
+
 // DeadlineMessage is that of RefusalQueueFull for a request that cannot finish by its caller's deadline.
 const DeadlineMessage = "the node is overloaded: the request cannot finish by its deadline"

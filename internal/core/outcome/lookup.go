@@ -10,7 +10,7 @@ import (
 
 // BuildExpiredRefusal returns the answer to a write whose request ID is below the horizon.
 func BuildExpiredRefusal() command.Result {
-	return command.Result{Status: command.StatusExpired, Message: "request_id is older than request_retention or from before a restore; an earlier attempt may have been applied"}
+	return command.Result{Status: command.StatusExpired, Message: command.BelowHorizonMessage}
 }
 
 // IsExpired reports that Apply refuses an encoded write as expired, now and at every later index.
