@@ -13,6 +13,11 @@ func init() {
 			testPackage: "tools/cli", testName: "TestBackupIsDatedByTheClocksOfTheNodes",
 		},
 		{
+			name: "backup_ends_by_slowest_clock", file: "tools/backup/create.go",
+			original: "Add(clockBounds.Upper)", replacement: "Add(clockBounds.Lower)",
+			testPackage: "tools/cli", testName: "TestBackupSpansClocksThatMayBeRight",
+		},
+		{
 			name: "restore_discards_clock_offset", file: "tools/cli/backup.go",
 			original: "options.ClockOffset = ", replacement: "_ = ",
 			testPackage: "tools/cli", testName: "TestRestoredRowsPassAFenceAheadOfThisMachine",

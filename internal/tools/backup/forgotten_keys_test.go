@@ -65,3 +65,30 @@ func TestSalvageCoversUndatedWriteOfFastCaller(t *testing.T) {
 		}
 	}
 }
+
+func TestSalvageHorizonCoversWritesWithoutOutcome(t *testing.T) {
+	salvagedAt := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	restoredAt := salvagedAt.Add(time.Hour)
+	for name, test := range map[string]struct {
+		startedAt, finishedAt time.Time
+		hasMissingShard       bool
+		expectedHorizon       time.Time
+	}{
+		"lost file and a slow clock":     {salvagedAt.Add(-time.Hour), salvagedAt, false, salvagedAt},
+		"lost file and a fast clock":     {salvagedAt, salvagedAt.Add(24 * time.Hour), false, restoredAt},
+		"missing shard":                  {salvagedAt, salvagedAt, true, salvagedAt.Add(10 * time.Minute)},
+		"missing shard and a slow clock": {salvagedAt.Add(-time.Hour), salvagedAt, true, salvagedAt.Add(10 * time.Minute)},
+	} {
+		b := buildKeyedBackup(formatVersion, &outcome.Horizons{})
+		b.Manifest.StartedAt, b.Manifest.FinishedAt = test.startedAt, test.finishedAt
+		if test.hasMissingShard {
+			b.Manifest.Unmatched = &Unmatched{MissingShards: []int{1}}
+		} else {
+			b.Manifest.Archive = &ArchiveSummary{LostFiles: []string{"name"}}
+		}
+		horizonMs := b.mergeHorizons(restoredAt).SentMs
+		if horizonMs != test.expectedHorizon.UnixMilli() {
+			t.Errorf("%s: the horizon of first_sent_at is %s, expected %v", name, formatTime(horizonMs), test.expectedHorizon)
+		}
+	}
+}

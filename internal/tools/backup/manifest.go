@@ -33,10 +33,11 @@ const (
 
 // Manifest describes a complete backup.
 type Manifest struct {
-	FormatVersion int       `json:"format_version"`
-	ClusterName   string    `json:"cluster_name"`
-	StartedAt     time.Time `json:"started_at"`
-	FinishedAt    time.Time `json:"finished_at"`
+	FormatVersion int    `json:"format_version"`
+	ClusterName   string `json:"cluster_name"`
+	// StartedAt is by the lower of the ClockBounds and FinishedAt by the upper, so the copy was made between them.
+	StartedAt  time.Time `json:"started_at"`
+	FinishedAt time.Time `json:"finished_at"`
 	// Shards[i] describes data shard i+1.
 	Shards []ShardFile `json:"shards"`
 	// Transfers, Consistency and Totals are absent in format version 1.

@@ -86,3 +86,23 @@ func TestBackupIsDatedByTheClocksOfTheNodes(t *testing.T) {
 		t.Errorf("the backup is dated from %v to %v, expected times from %v to %v", manifest.StartedAt, manifest.FinishedAt, earliest, latest)
 	}
 }
+
+func TestBackupSpansClocksThatMayBeRight(t *testing.T) {
+	const offset = -time.Hour
+	nodes := routertest.NewCluster(t, 6, 1)
+	nodes.ListNodes()[0].ClockOffsetMs.Store(offset.Milliseconds())
+	source := &backup.Source{Cluster: connectBulkCluster(t, startTestCluster(t, 5))}
+	slowAddress := source.Router.GetMap().Nodes[0].Address
+	source.BuildClient = func(target identity.Target) (connect.HTTPClient, string) {
+		if target.Address == slowAddress {
+			return clockRedirector{nodes.GetMap().Nodes[0].Address}, "http://" + target.Address
+		}
+		return clockRedirector{}, "http://" + target.Address // without a host, GetNodeInfo fails
+	}
+	startedAt := time.Now()
+	manifest, err := backup.Create(t.Context(), source, t.TempDir(), ignoreProgress)
+	failOnError(t, err)
+	if manifest.StartedAt.After(time.Now().Add(offset+time.Minute)) || manifest.FinishedAt.Before(startedAt) {
+		t.Errorf("the backup is dated from %v to %v, expected a start by the slow clock and an end after %v", manifest.StartedAt, manifest.FinishedAt, startedAt)
+	}
+}
