@@ -104,6 +104,9 @@ Bugs:
 - [K200](k200-verdict-flipped-without-a-frame.md): A silent peer flipped between down and healthy.
 - [K217](k217-node-add-waited-after-restart.md): After a restart, `node add` waited for minutes without a reason.
 - [k334-elections-on-noisy-hosts](k334-elections-on-noisy-hosts.md): Healthy clusters replaced their leaders constantly (K334, K226).
+- [k343-move-dropped-third-zone](k343-move-dropped-third-zone.md): K343. A move removed a shard's only replica in its third zone.
+- [k344-leader-behind-mtu-black-hole](k344-leader-behind-mtu-black-hole.md): K344. A leader behind a path that drops full-size packets kept its shards.
+- [k346-uneven-zones](k346-uneven-zones.md): K346. `init` accepted zones that do not survive the loss of one.
 - [wait-for-reserves](wait-for-reserves.md): A candidate stopped waiting for a reserve too soon.
 
 ## Recovery and old disks
@@ -121,11 +124,14 @@ Bugs:
 - [K2](k2-old-disks.md): Rolled-back disks lost acknowledged writes.
 - [K3](k3-second-process.md): A second process under one name split every shard.
 - [K16](k16-reboot-beside-dead-voters.md): Shards waited for dead voters after a reboot.
+- [k16-planned-reboot](k16-planned-reboot.md): K16. How a shutdown record lets a planned reboot serve beside dead voters.
+- [k452-reboot-does-not-fence](k452-reboot-does-not-fence.md): K452. A reboot no longer fenced the earlier machine of a moved disk.
 - [K63](k63-false-disk-rollback.md): A restarted node reported a rollback of an intact disk.
 - [K74](k74-short-recovery-timeout.md): A recovery timeout below 400 ms never ended.
 - [K121](k121-damaged-copies.md): `clear-lost-state` accepted copies that the nodes knew to be damaged.
 - [K125](k125-slow-voter-prolongs-restart.md): One slow disk prolonged the outage after a restart.
 - [K127](k127-power-loss-with-all-voters-up.md): Shards stopped after a power loss although every voter had returned.
+- [k127-two-faulty-voters](k127-two-faulty-voters.md): K127. A reboot beside two faulty voters stopped the shard.
 - [K128](k128-trusted-disk-returns.md): An old disk lost writes after a truthful `trust-disks`.
 - [K151](k151-failed-disk-after-power-loss.md): A failed disk stopped all shards after a power loss.
 - [K153](k153-failed-clear-started-some-shards.md): A failed `clear-lost-state --all` started some shards, and the runbook then lost their writes.
@@ -142,6 +148,7 @@ Bugs:
 - [K205](k205-trusted-observed-voter.md): Two old disks hide writes beside a trusted voter that was stalled.
 - [K218](k218-suggested-command-lacked-a-flag.md): Three messages suggested `trust-disks` without `--rebooted`.
 - [k317-late-trust-grant](k317-late-trust-grant.md): K317. A grant of `trust-disks` acts after the command has failed.
+- [k448-two-recoveries-in-reduced-table](k448-two-recoveries-in-reduced-table.md): K448, K357. An old disk and a replaced process hid a write in a reduced table.
 
 ## Storage and the state machine
 
@@ -207,6 +214,9 @@ Bugs:
 - [k353-drop-of-file-from-fast-clocks](k353-drop-of-file-from-fast-clocks.md): K353. The drop of a file from fast clocks refuses new keyed writes.
 - [k376-keys-forgotten-after-unlimited](k376-keys-forgotten-after-unlimited.md): K376. Keys are forgotten at once after a change from `unlimited`.
 - [k402-zero-minimum-not-compared](k402-zero-minimum-not-compared.md): K402. `min_balance: 0` is in no fingerprint.
+- [k447-admin-call-dated-by-one-clock](k447-admin-call-dated-by-one-clock.md): K447. One fast clock set the horizon of a dropped file.
+- [k455-replaced-id-of-lost-hold](k455-replaced-id-of-lost-hold.md): K455. A replaced request ID gave a lost hold a second timeout.
+- [k458-replaced-ids-close-future-timestamps](k458-replaced-ids-close-future-timestamps.md): K458. Replaced request IDs caused a second outage after a jump of the clocks.
 
 ## Payments
 
@@ -232,7 +242,7 @@ Bugs:
 - [k244-reserved-credit-stalls-link](k244-reserved-credit-stalls-link.md): K244. A credit that only a reservation refuses stalls its link.
 - [k308-capture-behind-uncommitted-hold](k308-capture-behind-uncommitted-hold.md): K308. A Capture behind its uncommitted Hold applied late.
 - [k309-capture-after-expires-at](k309-capture-after-expires-at.md): K309. A Capture applied after `expires_at` on slow links, and after a restore.
-- [k422-resent-hold-gets-second-timeout](k422-resent-hold-gets-second-timeout.md): K422. A hold that a restore had lost got a second timeout. Open without `first_sent_at`.
+- [k422-resent-hold-gets-second-timeout](k422-resent-hold-gets-second-timeout.md): K422. A hold that a restore had lost got a second timeout.
 - [k310-closed-hold-looked-applied](k310-closed-hold-looked-applied.md): K310. Lookup answered `applied` for a hold that was voided, had expired or was refunded.
 - [k311-lookup-went-back](k311-lookup-went-back.md): K311. Lookup answered `pending` after `applied`, and `voided` before the money had returned.
 - [k318-fee-recipe](k318-fee-recipe.md): K318. The fee recipe kept the fee of a failed order, or never ended.
@@ -243,6 +253,8 @@ Bugs:
 - [k416-stale-default-asset](k416-stale-default-asset.md): K416. A cell with an old map rejects valid payments after `default_asset` is set.
 - [k417-busy-key-cannot-be-converted](k417-busy-key-cannot-be-converted.md): K417. A busy plain key cannot be converted to an account.
 - [k418-wrong-result-fields](k418-wrong-result-fields.md): K418. Wrong fields in the results of accounts and payments.
+- [k440-views-listed-reset-links](k440-views-listed-reset-links.md): K440. After `recover reset-links`, every view listed all pairs of shards.
+- [k441-views-encoded-held-postings](k441-views-encoded-held-postings.md): K441. With many open holds, every backup stalled writes.
 
 ## The archive and history
 
@@ -263,11 +275,19 @@ Bugs:
 - [k419-pair-without-files](k419-pair-without-files.md): K419. A substitute and its keeper counted as a copy of files that neither had.
 - [k304-k316-logged-settings](k304-k316-logged-settings.md): K304, K316. A shard misses a setting, or an older map undoes it.
 - [k314-closed-periods](k314-closed-periods.md): K314. A change is in neither of two adjacent periods.
+- [k442-wrong-minority-dates-changes](k442-wrong-minority-dates-changes.md): K442. One slow clock dated changes in a closed period.
+- [k454-isolated-minority-dates-changes](k454-isolated-minority-dates-changes.md): K454. So did a wrong minority while no other node answered.
 - [k315-write-offs-in-statements](k315-write-offs-in-statements.md): K315. A statement misses a `write_off`, and several share a version.
 - [k341-oversized-tails](k341-oversized-tails.md): K341. A tail grows too large for a file, and stops its shard for good.
 - [k342-quadratic-tail-index](k342-quadratic-tail-index.md): K342. Old idempotency keys stalled the raise, and slowed a restore.
 - [k347-shorter-history-retention](k347-shorter-history-retention.md): K347. A shorter `history_retention` frees nothing for a whole new retention.
+- [k347-full-node-keeps-expired-files](k347-full-node-keeps-expired-files.md): K347. A node that the archive had filled never deleted its expired files.
+- [k348-hot-shard-on-small-disks](k348-hot-shard-on-small-disks.md): K348. On small disks, one hot shard stopped all shards.
+- [k349-unavailable-file-stops-merges](k349-unavailable-file-stops-merges.md): K349. One file without a copy stopped its shard's merges.
 - [k350-failed-archive-flush](k350-failed-archive-flush.md): K350. One failed flush of the archive's directory ended all saves.
+- [k351-tasks-on-slow-links](k351-tasks-on-slow-links.md): K351. On slow links a tail never became a file.
+- [k253-task-waits-for-dead-holders](k253-task-waits-for-dead-holders.md): K253. A task waited for holders that were down.
+- [k355-loaded-node-with-many-files](k355-loaded-node-with-many-files.md): K355. What 300,000 archive files cost a loaded node.
 - [merged-file-checks](merged-file-checks.md): Only the builder checked a merged file.
 
 ## Backup and restore
@@ -307,6 +327,8 @@ Bugs:
 - [k313-restore-of-the-most-shards](k313-restore-of-the-most-shards.md): K313. The backup of 32,768 or more shards could not be restored.
 - [k352-restore-refuses-existing-clients](k352-restore-refuses-existing-clients.md): K352. The runbook's restore refuses the old cluster's clients.
 - [k372-backup-during-moves](k372-backup-during-moves.md): K372. A backup failed while shards moved.
+- [k443-wrong-minority-dates-backup](k443-wrong-minority-dates-backup.md): K443. A minority of wrong clocks dated a backup or a restore.
+- [k453-one-slow-machine-dates-restore](k453-one-slow-machine-dates-restore.md): K453. One slow machine dated a restore that ran on it.
 
 ## Import
 
@@ -357,7 +379,9 @@ Bugs:
 - [K114](k114-update-panic.md): `Update` panicked because of a value that was never confirmed.
 - [K222](k222-returns-starve-update.md): Expiring holds and refunded transfers starve `Update`.
 - [k371-slow-loop-gets-no-changes](k371-slow-loop-gets-no-changes.md): K371. A `Watch` with a slow loop gets cursors and no changes.
+- [k381-update-stays-on-slow-path](k381-update-stays-on-slow-path.md): K381. An `Update` stayed slow if only its client's path to the leader was.
 - [k400-shared-reads](k400-shared-reads.md): K400 and K403. Reads that share a request affect each other.
+- [k462-fan-in-counted-removed-nodes](k462-fan-in-counted-removed-nodes.md): K462. Removed nodes made a small cluster count as a large one.
 
 ## The API, gateways and examples
 
@@ -398,6 +422,7 @@ Bugs:
 - [k380-json-pages-and-watch-headers](k380-json-pages-and-watch-headers.md): K380. A JSON page exceeds 4 MiB, and a JSON `Watch` ignores its headers.
 - [k404-closed-watch-keeps-its-slot](k404-closed-watch-keeps-its-slot.md): K404. A closed JSON `Watch` keeps its slot.
 - [k430-reset-of-idle-stream](k430-reset-of-idle-stream.md): K430. A grpcio call with a short deadline closed its connection.
+- [k444-paused-node-kept-its-callers](k444-paused-node-kept-its-callers.md): K444. A paused node kept its gRPC callers.
 
 ## Overload
 
@@ -432,6 +457,10 @@ Bugs:
 - [k436-paced-large-writes-refused](k436-paced-large-writes-refused.md): K436. The pacing refused an ordinary load of large writes.
 - [k437-copies-in-large-clusters](k437-copies-in-large-clusters.md): K437. Copies of writes saturated the cells of a large cluster.
 - [k438-idle-node-has-no-idle-budget](k438-idle-node-has-no-idle-budget.md): K438. An idle cluster paced its exports like a busy one.
+- [k439-burst-is-refused](k439-burst-is-refused.md): K439. An idle cluster refused a part of a burst.
+- [k445-reads-hid-a-slow-quorum](k445-reads-hid-a-slow-quorum.md): K445. Fast reads hid a slow quorum. *(superseded)*
+- [k450-lateness-is-no-overload](k450-lateness-is-no-overload.md): K450. Routers took lateness for an overload.
+- [k451-queued-large-writes-timed-out](k451-queued-large-writes-timed-out.md): K451. Queued large writes timed out.
 - [overload-on-300-machines](overload-on-300-machines.md): The peak as transfers, and overloads, on 300 machines.
 
 ## CPU time and latency
@@ -497,7 +526,9 @@ Bugs:
 - [version-6](version-6.md): Version 6: what changed after a release must have a version of its own.
 - [search-for-lost-files-delays-readiness](search-for-lost-files-delays-readiness.md): The search for lost files kept every member unready.
 - [k424-removal-waits-for-other-member](k424-removal-waits-for-other-member.md): K424. The removal of a node waits for another member.
+- [k457-second-move-drops-a-copy](k457-second-move-drops-a-copy.md): K457. A second move deleted a copy that the first one's successor still lacked.
 - [k425-inquiries-overload](k425-inquiries-overload.md): K425. Inquiries keep a starved cluster overloaded.
+- [k449-admission-waited-for-silent-member](k449-admission-waited-for-silent-member.md): K449. Beside a paused member of the system shard, `node add` took 36 s.
 
 ## Security
 
@@ -554,6 +585,7 @@ Bugs:
 - [k390-ci-fills-the-disk](k390-ci-fills-the-disk.md): K390. A run of CI fills the disk.
 - [k391-tests-fail-by-chance](k391-tests-fail-by-chance.md): K391. `node add` meets a reset connection, and other failures by chance.
 - [k426-feed-stopped-before-its-cursor](k426-feed-stopped-before-its-cursor.md): K426. The independent check stops a feed between a change and its cursor.
+- [tail-bound-after-an-outage](tail-bound-after-an-outage.md): Why seed 318643 exceeded the oracle's bound on tails.
 - [limit-cases](limit-cases.md): Measuring the limits with many clients.
 
 ## Independent checks and reviews
@@ -583,3 +615,4 @@ Bugs:
 - [scale](scale.md): The first runs on hundreds of machines, and membership changes at that size.
 - [large-runs](large-runs.md): The third release on 63, 300 and 1,000 machines.
 - [cost-of-version-6](cost-of-version-6.md): What the fixes of version 6 cost.
+- [k319-transfers-on-1000-machines](k319-transfers-on-1000-machines.md): K319. Whether a balance differs on 1,000 machines.

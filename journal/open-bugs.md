@@ -1,38 +1,54 @@
 # Open bugs without a row
 
-The [README](../README.md#known-issues) has one row and one expected-failure test for each open bug that a test can show. These are the others, and the bugs that have no entry of their own.
+The [README](../README.md#known-issues) has one row and one expected-failure test for each open bug that a test can show. These are the others, the limits of recent fixes, and the bugs that have no entry of their own.
 
 ## No test
 
-**K319, suspected.** In the run of `016ca21` on 1,000 machines, one balance differed. It was probably a race in the benchmark, which is unproven. Only another run of that size, with `--record-deltas`, can say.
+**K319, suspected.** In the run of `016ca21` on 1,000 machines, one balance differed. It was probably a race in the benchmark, which is unproven. [Two more runs](k319-transfers-on-1000-machines.md) of that size ended without a verification of the balances.
 
-**K437.** The failures of transfers in a slow onset show only [on 300 machines](overload-on-300-machines.md#the-onset-under-transfers-is-not-fixed-k437). A simulation of three cells reproduced failures, but their fix did not end the real ones.
+**K460.** On 1,000 one-core machines with every client connected to every node, dials saturated nodes. The cluster served about 139,000 operations/s, with failures. One machine cannot hold that many connections.
+
+**K437, in part.** On 300 machines, 0.4 to 0.9% of the operations [still fail](k437-copies-in-large-clusters.md#what-remains) in a slow onset under transfers, where 5% did. The probable cause is a cell whose strong nodes are mostly slow. The 127 failures after a pause of one node were not measured again.
 
 **K335, in part.** A fault near saturation no longer starts a collapse, but it still causes refusals, and latency is [not normal within 2 s](limit-cases.md). Once the filters exceed their memory, each new keyed write reads the disk, and the excess is refused or times out. `bench/archive/run.py cold` measures it, and no change was tried.
-
-**Seed 318643, not explained.** A shard's tails of outcomes reach 24,585 bytes, where the oracle of K341 allows 24,576 for a limit of 2 KiB. The leader counts only applied outcomes, and the oracle allows 8 KiB for each tail's unapplied ones, which is an estimate.
-Whether that allowance or the admission is wrong has not been traced. The oracle is unchanged.
 
 **K393, gaps in the checks.**
 
 - No million simulator seeds have run on one core.
-- The independent checker covers no power loss, wrong clocks, TLS, `trust-disks` or salvage, and its long tests skip without `-replicas`.
+- The independent checker covers no TLS, and no salvage under load. Its power losses and wrong clocks run only on request, and its long tests skip without `-replicas`.
 - The simulator's overload test has no margin on its pinned seed.
 - Since a payment waits 3 s for its votes, few seeds reach a timeout with a `Prepare` in flight. `TestLedgerSeeds` therefore runs further seeds until one `Inquire` has succeeded.
-- The simulator checks no rows of a `Scan`, runs no AIO read, and its model of outcomes shares the product's code of apply.
-- `TestMain` of `./test` sets a tail size of 4 KiB by a variable that a local cluster does not pass to its nodes. So only the tests that pass the flag, or start their own processes, reach archive files.
+- The simulator runs no AIO read, and its model of outcomes shares the product's code of apply.
+
+## Limits of recent fixes
+
+The fix of each ends the case that was found. These cases are outside it, and have no script.
+
+| Bug | Effect | Remaining case |
+|---|---|---|
+| [K422](k422-resent-hold-gets-second-timeout.md) | A lost hold is captured late | Its leader runs `cc1d362a`. Or the `Capture` omits `expires_at`, and the caller's clock was ahead by the time until its resend, which no rule can decide |
+| [K307](k307-resend-after-drop-file.md#the-restore-command-of-cc1d362a) | A resend applies twice | After a restore by the command of `cc1d362a`: a leader ran that release, or the retention is below 40 minutes and a clock was ahead by over a quarter of it |
+| [K448](k448-two-recoveries-in-reduced-table.md) | A write is hidden | A node still runs `cc1d362a` |
+| [K453](k453-one-slow-machine-dates-restore.md) | A backup or restore gets a wrong date | Nodes are down, and both the command's machine and most nodes that answer have a wrong clock |
+| [K454](k454-isolated-minority-dates-changes.md) | A change is dated in a closed period | A process has never reached most nodes, and those that answer have wrong clocks |
+| [K344](k344-leader-behind-mtu-black-hole.md) | Large writes fail | Only connections to the node's port drop large packets, and they pass 2 KiB |
+| [K347](k347-full-node-keeps-expired-files.md) | A full node keeps files | It has no state, or has restarted and never saw their tasks |
+| [K349](k349-unavailable-file-stops-merges.md) | Some keyed writes are refused | No member has the lost file's filter in memory, so nothing shows that a write is new |
+| [K351](k351-tasks-on-slow-links.md) | A task times out on slow links | Below version 6, it needs a member that cannot build the file |
+| [K32](k32-balancers-dropped-serving-nodes.md) | Some gRPC calls fail | The small side of a partition has some shard's quorum, and so passes the health check |
+| [K444](k444-paused-node-kept-its-callers.md) | A paused node keeps its callers | They connect through nginx |
 
 ## Bugs without an entry of their own
 
 | Bug | State |
 |---|---|
-| K345, a node that is mostly down is never rebuilt | Fixed by [mostly-down nodes](mostly-down-nodes.md); its script passes |
-| K355, a periodic pass over all archive files | Fixed [with K301](k301-truncated-archive-files.md), and measured on an idle node. A loaded node with 300,000 files has not been measured |
+| K345, a node that is mostly down is never rebuilt | Fixed by [mostly-down nodes](mostly-down-nodes.md) |
 | K375, false statements of the status | Fixed by [the status in an incident](status-in-an-incident.md), as far as that entry lists them |
-| K349 | Its script passed twice on a busy machine. Its cause is unchanged, so the row stays |
-| K346 | Its script accepted a warning. The project's copy requires a refusal, and fails |
-| K439, a burst of payments is refused | Found by an independent model-run test of the overload fixes: 30 to 39% of 50,000 payments with two legs, against 0 to 26% before those fixes, and 23% of holds against 4%. The probable cause is that the limits of a router's queue for a node ignore a long timeout. Not attempted |
+| K348, after [its fix](k348-hot-shard-on-small-disks.md) | Its script failed in one of four runs on a heavily loaded host: all shards refused writes for 1 s, where they had for over 30 s. The cause was not traced, and the row stays |
 
 ## Promises that no design can keep
 
-K102 and K106 concern transfers from plain keys, which debit first. A destination can fail just after any probe, and hiding the debit needs the isolation that accounts have. Their rows stay, since the promises were made.
+These rows stay, since the promises were made.
+
+- K102 and K106 concern transfers from plain keys, which debit first. A destination can fail just after any probe, and hiding the debit needs the isolation that accounts have.
+- The entries of [K16](k16-reboot-beside-dead-voters.md#the-waits-that-are-necessary), [K17](k17-long-clock-jump.md), [K71](k71-update-starvation.md) and [K353](k353-drop-of-file-from-fast-clocks.md) each give two histories that a store cannot both serve.

@@ -3,7 +3,7 @@
 
 Trigger: five nodes have disks of 160 MiB, and one account of 16 shards gets keyed deposits in a closed loop until its shard is stopped.
 Expected: "An oversized shard refuses new data first, so that the others go on".
-Actual: writes to the other shards get resource_exhausted too, and still do 30 s after the load has ended.
+Actual: in some runs on busy CPUs, writes to the other shards get resource_exhausted too, for about a second.
 Control: the disks have 4 GiB.
 The script mounts tmpfs file systems, so it needs root.
 """

@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-"""A planned reboot of one node while one of three zones is down stops the shards of that node.
+"""The crash and reboot of one node while one of three zones is down stops the shards of that node.
 
 Options: --replicas N (5); --simultaneous (the node crashes together with the dead ones); --one-zone (N nodes, f of them dead).
 --control keeps the flush marker, as a process restart does.
 """
 
-import signal
 import sys
 import time
 
@@ -34,10 +33,7 @@ def check_reboot() -> tuple[bool, str]:
     for shard in get_cluster_status(ports[0])["shards"][1:5]:
         print("before the reboot:", shard["shard"], get_votes(shard), "W =", shard["write_threshold"])
     marker_path = find_marker_path(nodes[1])
-    if is_simultaneous:
-        stop_processes([nodes[1], *nodes[-dead_count:]])
-    else:
-        stop_processes([nodes[1]], signal.SIGTERM)
+    stop_processes([nodes[1], *nodes[-dead_count:]])
     if not IS_CONTROL:
         simulate_reboot("n2", marker_path)
     start_node("n2", ports[1], *zone_flags[1])

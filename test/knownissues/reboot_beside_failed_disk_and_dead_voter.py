@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
-"""K127: n1 reboots while the disks of n4 and n5 are stalled. Every voter answers and three can flush, but no shard takes a write.
+"""K127: n1 crashes and reboots while every write to the disk of n4 fails, and n5 dies. Three voters can flush, but no shard takes a write.
 
---dead kills n5 together with n1 instead. --control restarts n1 without a reboot.
+With --control the disk of n4 is only stalled.
 """
 
 import concurrent.futures
 import os
+import resource
 import sys
 
 sys.dont_write_bytecode = True
@@ -31,11 +32,12 @@ def check_recovery() -> tuple[bool, str]:
         raise RuntimeError("a write failed before the fault")
     common.wait_for_status(ports, "/startupz")
     marker_path = outage_helpers.find_marker_path(nodes[0])
-    for port in ports[3:]:
-        outage_helpers.set_fault(port, disk_delay="60s")
-    common.stop_processes([nodes[0], nodes[4]] if "--dead" in sys.argv else nodes[:1])
-    if not common.IS_CONTROL:
-        os.remove(marker_path)
+    if common.IS_CONTROL:
+        outage_helpers.set_fault(ports[3], disk_delay="60s")
+    else:
+        resource.prlimit(nodes[3].pid, resource.RLIMIT_FSIZE, (0, 0))
+    common.stop_processes([nodes[0], nodes[4]])
+    os.remove(marker_path)
     common.start_node("n1", ports[0])
     common.wait_for_status(ports[:1], "/healthz")
     writable_count = count_writable_keys(ports[1])

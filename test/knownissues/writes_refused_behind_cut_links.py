@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""K22: of six replicas, n1 leads shards and reaches only n5 and n6. When those reach their disk limit, n1 keeps its shards and refuses writes.
+"""K22: of six replicas, n5 and n6 reach their disk limit. All shards must go on, since n2, n3 and n4 have free space.
 
-n2, n3 and n4 have free space, and serve the other shards. But only the limited nodes link n1 to them.
---control leaves n1 linked to n2, so that it hands over. It needs root, for a mount namespace.
+The only links are the triangle n1-n5-n6 and the chain n6-n2-n3-n4, so the one leader with capacity is n3, three links from n1.
+--control also links n2 to n4. It needs root, for a mount namespace.
 """
 
 import atexit
@@ -10,14 +10,15 @@ import os
 import subprocess
 import time
 
-from cluster_helpers import run_parallel
+from cluster_helpers import read_metric, run_parallel
 from common import BASE_PORT, IS_CONTROL, run_scenario, start_node, wait_until
 from faults import LIBC, get_path
-from outage_helpers import find_shard_keys, get_cluster_status, get_name, get_port, initialize_cluster, set_fault, wait_for_writes
+from outage_helpers import find_shard_keys, get_name, get_port, initialize_cluster, set_fault, wait_for_writes
 
 CLONE_NEWNS = 0x20000
-UNREACHABLE_NAMES = ["n3", "n4"] if IS_CONTROL else ["n2", "n3", "n4"]
-CUT_LINKS = {"n1": UNREACHABLE_NAMES, **{name: ["n1"] for name in UNREACHABLE_NAMES}}
+NAMES = [f"n{number}" for number in range(1, 7)]
+LINKS = [{"n1", "n5"}, {"n1", "n6"}, {"n5", "n6"}, {"n6", "n2"}, {"n2", "n3"}, {"n3", "n4"}] + [{"n2", "n4"}] * IS_CONTROL
+CUT_LINKS = {name: [peer for peer in NAMES if peer != name and {name, peer} not in LINKS] for name in NAMES}
 LIMITED_NAMES = ("n5", "n6")
 SHARD_COUNT = 32
 TIMEOUT_S = 30
@@ -42,23 +43,20 @@ def check_cut_links() -> tuple[bool, str]:
     initialize_cluster(ports, "--shards", str(SHARD_COUNT), "--replicas", "6")
     keys, gateway_port = list(find_shard_keys(ports[0], SHARD_COUNT).values()), ports[-1]
 
-    def count_shards_of_n1() -> int:
-        return sum(shard.get("leader") == "n1" for shard in get_cluster_status(gateway_port)["shards"] if shard.get("shard"))
-
     def list_limited_names() -> tuple[str, ...]:
-        return tuple(node["name"] for node in get_cluster_status(gateway_port)["nodes"] if node["health"] == "limited")
+        return tuple(get_name(port) for port in ports if read_metric(port, "wqkv_resource_limited"))
 
     run_parallel(lambda name: set_fault(get_port(name), drop_to=CUT_LINKS[name]), CUT_LINKS)
     time.sleep(8)
-    if not wait_for_writes(gateway_port, keys, 20)[0] or count_shards_of_n1() == 0:
-        raise RuntimeError("before any node is limited, writes fail or n1 leads no data shard")
+    if not wait_for_writes(gateway_port, keys, 20)[0]:
+        raise RuntimeError("writes fail before any node is limited")
     for name in LIMITED_NAMES:
         subprocess.run(["mount", "-o", "remount,size=200m", get_path(name)], check=True)
     if not wait_until(lambda: list_limited_names() == LIMITED_NAMES, 10):
         raise RuntimeError(f"the limited nodes are {list_limited_names()}, expected {LIMITED_NAMES}")
     time.sleep(2)
     is_serving, outcomes, elapsed_s = wait_for_writes(gateway_port, keys, TIMEOUT_S)
-    return is_serving, f"n1 leads {count_shards_of_n1()} shards; writes through n6, which reaches every node, after {elapsed_s:.0f} s: {dict(outcomes)}"
+    return is_serving, f"writes through n6 after {elapsed_s:.0f} s: {dict(outcomes)}"
 
 
 run_scenario(check_cut_links)
