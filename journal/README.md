@@ -329,6 +329,7 @@ Bugs:
 - [k372-backup-during-moves](k372-backup-during-moves.md): K372. A backup failed while shards moved.
 - [k443-wrong-minority-dates-backup](k443-wrong-minority-dates-backup.md): K443. A minority of wrong clocks dated a backup or a restore.
 - [k453-one-slow-machine-dates-restore](k453-one-slow-machine-dates-restore.md): K453. One slow machine dated a restore that ran on it.
+- [k520-salvage-horizon-before-its-writes](k520-salvage-horizon-before-its-writes.md): K520. After a salvage that missed a shard, a resent transfer was credited twice.
 
 ## Import
 
