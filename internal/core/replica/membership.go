@@ -29,7 +29,7 @@ type membership struct {
 // activate follows a change of the newest configuration. The members that it adds start with initial.
 func (m *membership) activate(env *Env, initial progress) {
 	config := m.getConfig()
-	m.voters = quorum.NewVoters(config.Table, config.Old)
+	m.voters = quorum.NewVoters(config.Table, m.findOldTable())
 	peers := make([]peer, len(m.voters.Nodes))
 	for index, node := range m.voters.Nodes {
 		if previous := m.findPeer(node); previous != nil {
@@ -40,6 +40,20 @@ func (m *membership) activate(env *Env, initial progress) {
 	}
 	m.peers, m.selfIndex, m.configSeenAt = peers, m.findIndex(env.Self), env.Now
 	env.MembershipEpoch++
+}
+
+// findOldTable returns the table that a quorum needs beside the newest one, or an empty table. A join by one entry changes no
+// threshold, but it can change the minority and the tie breaker of rule C, and replicas that lack the entry use the previous ones.
+func (m *membership) findOldTable() quorum.Table {
+	config := m.getConfig()
+	if len(m.configs) < 2 || config.isJoint() {
+		return config.Old
+	}
+	previous := m.configs[len(m.configs)-2].Table
+	if config.Table.AddsOnlyNonVoters(previous) {
+		return previous
+	}
+	return quorum.Table{}
 }
 
 // truncateAfter drops the configurations after index, and reports whether there were any.
