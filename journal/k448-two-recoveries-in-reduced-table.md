@@ -20,9 +20,11 @@ For a dead zone at seven replicas it takes no vote, and gives the four survivors
 
 **Cost.** After a crash, not after SIGTERM at version 6, these reboots now wait for a dead voter:
 
-- At seven replicas, beside a zone whose nodes died one by one. The first has lost its vote and cannot regain it while it is down, and no table without it keeps the zone rule too. `TestRebootBesideDeadZoneBlocksNoShard` requires only planned reboots there.
-- In a table with an even total, in the seconds before the planner has broken the tie, or with `--reweighting off` at six replicas beside two dead ones.
+- At seven replicas beside a dead zone, [until the votes were rescaled](k463-reboot-beside-dead-zone-of-seven.md).
+- In a table with an even total, in the seconds before the planner has broken the tie.
 - Several at once, in a table whose W is more than just over half.
+
+At seven replicas, two reboots at once beside a dead voter and a dead member without a vote now wait, also after SIGTERM.
 
 The guarantee holds once every node runs this release.
 

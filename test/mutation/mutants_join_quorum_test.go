@@ -7,5 +7,10 @@ func init() {
 			original: "m.findOldTable())", replacement: "config.Old)",
 			testPackage: "core/replica", testName: "TestJoinThatChangesTieBreakerHidesNoWrite",
 		},
+		{
+			name: "all_tables_have_same_quorums", file: "core/quorum/table.go",
+			original: "range Set(1) << len(t.Members)", replacement: "range Set(1)",
+			testPackage: "core/replica", testName: "TestDeadMemberGainsVotesOnlyIfQuorumsStay",
+		},
 	}...)
 }

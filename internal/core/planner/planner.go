@@ -2,7 +2,7 @@
 // and replicas move. It is deterministic and not safe for concurrent use.
 //
 // Invariants:
-//   - In a proposed table, responsive Ready members have W votes, and only they gain votes.
+//   - In a proposed table, responsive Ready members have W votes, and only they gain votes, unless the quorums stay the same.
 //   - A plan follows from the table, the map and the verdicts. Local state only delays
 //     actions, so a new leader continues a move that its predecessor began.
 //   - Extra votes go to the member that should lead (the designated leader) before leadership does,

@@ -61,6 +61,10 @@ var voteShapes = []voteShape{{0, 1}, {1, 2}, {2, 2}, {3, 2}, {1, 3}, {2, 3}, {3,
 // rebootShapes let the running voters outweigh those that are down together with a rebooted one, as quorum rule C requires.
 var rebootShapes = []voteShape{{3, 2}, {4, 2}}
 
+// A rescaled table gives these votes to the voters that are down and to the others. It breaks a tie of rule C where
+// rebootShapes would break the zone rule, as beside three dead members of seven, of which one has no vote.
+const rescaledDownVotes, rescaledRunningVotes = 2, 3
+
 // tableSearch chooses the votes of a fixed list of members.
 type tableSearch struct {
 	settings placement.Settings
@@ -178,6 +182,26 @@ func (s *tableSearch) findBestTable() (best quorum.Table, bestScore score, found
 		}
 	}
 	return best, bestScore, found
+}
+
+// findRescaledTable returns a table with the quorums of current in which the voters that are down have a lower share of the votes.
+func (s *tableSearch) findRescaledTable(current quorum.Table) (table quorum.Table, tableScore score, found bool) {
+	members := slices.Clone(current.Members)
+	readyVotes := 0
+	for index := range members {
+		switch {
+		case members[index].Votes == 0:
+		case s.members[index].class == classDown:
+			members[index].Votes = rescaledDownVotes
+		default:
+			members[index].Votes = rescaledRunningVotes
+		}
+		readyVotes += members[index].Votes * countIf(s.members[index].ready)
+	}
+	limits := s.buildLimits()
+	table = chooseThresholds(members, limits)
+	found = readyVotes >= table.WriteThreshold && checkReadThreshold(table, limits) == nil && table.HasSameQuorums(current)
+	return table, s.scoreTable(table, limits), found
 }
 
 // searchTables is findBestTable for one order in which members receive extra votes.

@@ -23,6 +23,12 @@ func (s *shardPlan) findNextTable(members []member) (table quorum.Table, best, c
 	}
 	current = before.scoreTable(s.view.Table, before.buildLimits())
 	table, best, found = after.findBestTable()
+	if found && best[blocksReboot] > 0 && len(members) == len(s.members) {
+		rescaled, rescaledScore, ok := after.findRescaledTable(s.view.Table)
+		if ok && rescaledScore[blocksReboot] == 0 && rescaledScore.isBetterThan(&best, blocksReboot) {
+			table, best = rescaled, rescaledScore
+		}
+	}
 	return table, best, current, found && !best.weakensPolicy(&current)
 }
 
@@ -158,6 +164,9 @@ func (s *shardPlan) isOnlyPromotion(table quorum.Table) bool {
 func (s *shardPlan) explainVotes(table quorum.Table) string {
 	if !s.mechanisms.MoveVotes {
 		return "reweighting is off: equal votes"
+	}
+	if table.SumVotes() > s.view.Table.SumVotes() && table.HasSameQuorums(s.view.Table) {
+		return "the running voters get a larger share, so that a reboot does not make the shard wait for a voter that is down"
 	}
 	var clauses []string
 	for index := range s.members {

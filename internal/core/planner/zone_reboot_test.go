@@ -21,10 +21,7 @@ func TestRebootBesideDeadZoneBlocksNoShard(t *testing.T) {
 				}
 				s.runFor(8 * time.Second)
 				s.expectAtMost("planned reboots that block the shard", 0, s.countBlockingPlannedReboots)
-				// A member that is down cannot regain its vote, and no table without it both keeps the zone rule and is safe after a crash.
-				if replicaCount != 7 || interval == 0 {
-					s.expectAtMost("reboots that block the shard", 0, s.countBlockingReboots)
-				}
+				s.expectAtMost("reboots that block the shard", 0, s.countBlockingReboots)
 				for _, node := range s.Nodes {
 					node.Paused = false
 				}

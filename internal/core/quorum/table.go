@@ -80,6 +80,22 @@ func (t Table) AddsOnlyNonVoters(previous Table) bool {
 		t.ReadThreshold == previous.ReadThreshold && t.WriteThreshold == previous.WriteThreshold
 }
 
+// HasSameQuorums reports that both tables have the same members, and that the same sets of those reach each threshold.
+func (t Table) HasSameQuorums(other Table) bool {
+	if !t.HasSameMembers(other) {
+		return false
+	}
+	first, second := NewVoters(t), NewVoters(other)
+	for set := range Set(1) << len(t.Members) {
+		for _, kind := range []Kind{Read, Write} {
+			if first.ReachesThreshold(kind, set) != second.ReachesThreshold(kind, set) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // HasSameMembers reports that both tables list the same nodes in the same order.
 func (t Table) HasSameMembers(other Table) bool {
 	return slices.EqualFunc(t.Members, other.Members, func(first, second Member) bool { return first.Node == second.Node })

@@ -120,10 +120,11 @@ func (r *Replica) Reweight(table quorum.Table, reason string, manual bool) (uint
 }
 
 // checkVoters fails unless the members that gain votes in table are ready, and responsive ones have its write threshold.
+// A table with the same quorums relies on no member more than before, whatever its numbers.
 func (r *Replica) checkVoters(table, current quorum.Table) error {
 	responsiveVotes := 0
 	for _, member := range table.Members {
-		if member.Votes > current.GetVotes(member.Node) && !r.IsReady(member.Node) {
+		if member.Votes > current.GetVotes(member.Node) && !r.IsReady(member.Node) && !table.HasSameQuorums(current) {
 			return fmt.Errorf("%w: a member that would gain votes has not caught up", ErrBusy)
 		}
 		if r.isResponsive(member.Node) {

@@ -121,6 +121,16 @@ func TestOnlyCaughtUpMemberGainsVotes(t *testing.T) {
 	c.reweight(1, voting)
 }
 
+func TestDeadMemberGainsVotesOnlyIfQuorumsStay(t *testing.T) {
+	c := startCluster(t, buildTable(3, 3, 1, 1, 1, 1, 0))
+	c.crash(4, 5)
+	c.Advance(settleDelay)
+	c.expectReweightError(1, buildTable(6, 6, 2, 2, 2, 4, 0), replica.ErrBusy)
+	c.expectReweightError(1, buildTable(7, 8, 3, 3, 3, 2, 1), replica.ErrBusy)
+	c.reweight(1, buildTable(7, 7, 3, 3, 3, 2, 0))
+	c.Put(1, "new")
+}
+
 func TestTableWithoutResponsiveWriteQuorumIsNotProposed(t *testing.T) {
 	c := startCluster(t, majorityTable)
 	c.Partition(5)
