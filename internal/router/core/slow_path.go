@@ -69,11 +69,7 @@ func (p *partition) advanceTurnOnSlowPath(op *operation, now time.Duration) time
 	path := &op.route.leader.relayPath
 	// Below protocol version 6 a relay does not learn the caller's timeout, and would end a wait early.
 	if op.sendCount == 0 && op.route.clusterMap.Supports(protocol.Version6) {
-		direct := op.route.leader.getConnection(now)
-		if direct == nil || direct.getHealth() != degraded {
-			return 0
-		}
-		relay := path.findRelay(direct, now)
+		relay := op.selectTurnRelay(now)
 		op.startsWithRelay = relay != nil && p.send(op, relay, roleRelay, now)
 	}
 	overdueAt := op.attempts[0].sentAt + 3*path.latency.Load() + overdueWriteMargin
@@ -81,6 +77,22 @@ func (p *partition) advanceTurnOnSlowPath(op *operation, now time.Duration) time
 		return 0
 	}
 	return overdueAt
+}
+
+// selectTurnRelay returns the relay around a slow or cut path to the leader, or nil.
+func (op *operation) selectTurnRelay(now time.Duration) *Connection {
+	shardRoute := op.route
+	direct := shardRoute.leader.getConnection(now)
+	if direct == nil || direct.getHealth() == unresponsive {
+		if !shardRoute.isLeaderCutOff(direct, now) {
+			return nil
+		}
+		return op.selectFollower(shardRoute.leaderConfirmedBy, now)
+	}
+	if direct.getHealth() == degraded {
+		return shardRoute.leader.relayPath.findRelay(direct, now)
+	}
+	return nil
 }
 
 // probeSlowPath sometimes sends a copy of op to another replica: to try it as the relay, or to ask whether the leader has changed.
