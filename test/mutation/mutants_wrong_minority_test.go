@@ -9,6 +9,11 @@ func init() {
 			testPackage: "core/engine", testName: "TestSlowMinorityDatesNoChangeInClosedPeriod",
 		},
 		mutant{
+			name: "slow_leader_dates_start_of_history", file: history,
+			original: "return s.env.Host.ReadWallTime().ChangeLatestMs", replacement: "return s.readChangeTimeMs()",
+			testPackage: "core/engine", testName: "TestSlowMinorityStartsNoHistoryBeforeUnrecordedChange",
+		},
+		mutant{
 			name: "fast_leader_dates_changes_alone", file: history,
 			original: "min(now.OwnMs, now.ChangeEarliestMs+maxChangeLeadMs)", replacement: "now.OwnMs",
 			testPackage: "core/engine", testName: "TestFastMinorityClosesNoFuturePeriod",

@@ -16,7 +16,7 @@ func (s *Shard) proposeHistorySetting() {
 	}
 	setting := command.SetHistoryArguments{RetentionMs: s.env.Settings.HistoryRetention.Milliseconds(), MapVersion: s.env.MapVersion}
 	if s.machine.getStore().GetHistory().NeedsSetting(setting) && s.getVersion() >= protocol.Version5 && s.canProposeChange() {
-		setting.UnixMs = s.readChangeTimeMs()
+		setting.UnixMs = s.readSettingsTimeMs()
 		s.historySettingIndex = s.replica.Propose(new(setting.BuildCommand()).AppendTo(nil))
 	}
 }
@@ -30,6 +30,20 @@ func (s *Shard) readChangeTimeMs() int64 {
 	now := s.env.Host.ReadWallTime()
 	loggedMs := s.machine.getStore().GetHistory().GetTimeMs()
 	return min(max(min(now.OwnMs, now.ChangeEarliestMs+maxChangeLeadMs), now.ChangeEarliestMs, loggedMs), now.ChangeLatestMs)
+}
+
+// readSettingsTimeMs returns the time of an entry that logs the map's settings. If that turns history on, the time becomes
+// retained_since, and so must follow every change without a record. None precedes the settings of a cluster's first map.
+func (s *Shard) readSettingsTimeMs() int64 {
+	if s.env.Settings.HistoryRetention == 0 || s.env.MapVersion <= 1 {
+		return s.readChangeTimeMs()
+	}
+	logged := s.getLoggedSettings()
+	isLoggedOff := logged.Revision > 0 && logged.HistoryRetention == 0
+	if s.machine.getStore().GetHistory().IsEnabled() && !isLoggedOff {
+		return s.readChangeTimeMs()
+	}
+	return s.env.Host.ReadWallTime().ChangeLatestMs
 }
 
 // canDateChange is false while readChangeTimeMs depends on the logged time, and an unapplied entry of an earlier term may have raised it.

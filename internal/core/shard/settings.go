@@ -70,7 +70,7 @@ func (s *Shard) proposeSettings() {
 	case logged.Revision == 0 && s.env.Settings.Revision == 0:
 		s.proposeHistorySetting()
 	case logged.Revision < s.env.Settings.Revision && s.getVersion() >= protocol.Version6 && s.canProposeChange():
-		entry := command.SetSettingsArguments{Settings: s.env.Settings, UnixMs: s.readChangeTimeMs()}
+		entry := command.SetSettingsArguments{Settings: s.env.Settings, UnixMs: s.readSettingsTimeMs()}
 		s.replica.Propose(new(entry.BuildCommand()).AppendTo(nil))
 		s.loggedSettings.Settings = s.env.Settings
 	}
