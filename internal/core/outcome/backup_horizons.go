@@ -71,6 +71,9 @@ func (h *Horizons) Merge(other Horizons, nowMs int64) {
 	h.latestSentMs = max(h.latestSentMs, other.latestSentMs)
 }
 
+// ExpireRequestIDs makes h cover every request ID that is dated before endMs.
+func (h *Horizons) ExpireRequestIDs(endMs int64) { h.requests.expireRange(0, endMs, endMs, 1) }
+
 // FindAdmittedMs returns the first timestamp from nowMs on that h admits in a UUIDv8.
 func (h *Horizons) FindAdmittedMs(nowMs int64) int64 {
 	for _, gap := range h.requests.horizonGaps {

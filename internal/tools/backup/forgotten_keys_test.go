@@ -90,5 +90,10 @@ func TestSalvageHorizonCoversWritesWithoutOutcome(t *testing.T) {
 		if horizonMs != test.expectedHorizon.UnixMilli() {
 			t.Errorf("%s: the horizon of first_sent_at is %s, expected %v", name, formatTime(horizonMs), test.expectedHorizon)
 		}
+		earlyHorizons := b.mergeHorizons(salvagedAt)
+		admittedMs := earlyHorizons.FindAdmittedMs(salvagedAt.UnixMilli())
+		if (admittedMs == salvagedAt.Add(10*time.Minute).UnixMilli()) != test.hasMissingShard {
+			t.Errorf("%s: request IDs are admitted from %s, expected 10 minutes after the salvage only with a missing shard", name, formatTime(admittedMs))
+		}
 	}
 }

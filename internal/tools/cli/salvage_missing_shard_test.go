@@ -45,6 +45,6 @@ func TestSalvageKeepsTheShardsThatHaveAReplica(t *testing.T) {
 	}
 	startRestoreTarget(t)
 	requireSubstring(t, runCommand(t, exitFailure, "restore", directory).stderr, "lacks all keys")
-	runCommand(t, exitSuccess, "restore", directory, "--accept-unmatched")
+	requireSubstring(t, runCommand(t, exitSuccess, "restore", directory, "--accept-unmatched").stderr, "refuses every request ID until")
 	requireSubstring(t, strings.Join(strings.Fields(runCommand(t, exitSuccess, "export", "--sum").stdout), " ")+" ", fmt.Sprintf("rows: %d ", expectedCount))
 }
