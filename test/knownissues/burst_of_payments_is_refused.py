@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An idle cluster refuses none of 10,000 simultaneous payments with two legs, since it can serve all within their timeout of 5 s.
+"""An idle cluster refuses none of 20,000 simultaneous payments with two legs, since it can serve all within their timeout of 5 s.
 
 With --control their timeout is 30 s.
 """
@@ -7,7 +7,7 @@ With --control their timeout is 30 s.
 from common import IS_CONTROL, run_scenario, start_cluster
 from load_helpers import read_bench_report, start_bench
 
-PAYMENT_COUNT = 10_000
+PAYMENT_COUNT = 20_000
 FLAGS = ("--workload", "payments", "--asset", "USD", "--legs", "2", "--write-percent", "100", "--keys", "100000",
          "--timeout", "30s" if IS_CONTROL else "5s", "--rate", str(PAYMENT_COUNT * 10), "--duration", "100ms")
 
