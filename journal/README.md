@@ -149,6 +149,8 @@ Bugs:
 - [K218](k218-suggested-command-lacked-a-flag.md): Three messages suggested `trust-disks` without `--rebooted`.
 - [k317-late-trust-grant](k317-late-trust-grant.md): K317. A grant of `trust-disks` acts after the command has failed.
 - [k448-two-recoveries-in-reduced-table](k448-two-recoveries-in-reduced-table.md): K448, K357. An old disk and a replaced process hid a write in a reduced table.
+- [k463-reboot-beside-dead-zone-of-seven](k463-reboot-beside-dead-zone-of-seven.md): K463. A crash beside a dead zone stopped shards of seven replicas.
+- [k464-join-changed-rule-c](k464-join-changed-rule-c.md): K464. A join by one entry changed rule C, and could hide a write.
 
 ## Storage and the state machine
 
@@ -277,6 +279,7 @@ Bugs:
 - [k314-closed-periods](k314-closed-periods.md): K314. A change is in neither of two adjacent periods.
 - [k442-wrong-minority-dates-changes](k442-wrong-minority-dates-changes.md): K442. One slow clock dated changes in a closed period.
 - [k454-isolated-minority-dates-changes](k454-isolated-minority-dates-changes.md): K454. So did a wrong minority while no other node answered.
+- [k521-slow-clock-dates-start-of-history](k521-slow-clock-dates-start-of-history.md): K521. One slow clock put `retained_since` before unrecorded changes.
 - [k315-write-offs-in-statements](k315-write-offs-in-statements.md): K315. A statement misses a `write_off`, and several share a version.
 - [k341-oversized-tails](k341-oversized-tails.md): K341. A tail grows too large for a file, and stops its shard for good.
 - [k342-quadratic-tail-index](k342-quadratic-tail-index.md): K342. Old idempotency keys stalled the raise, and slowed a restore.
@@ -381,6 +384,7 @@ Bugs:
 - [K222](k222-returns-starve-update.md): Expiring holds and refunded transfers starve `Update`.
 - [k371-slow-loop-gets-no-changes](k371-slow-loop-gets-no-changes.md): K371. A `Watch` with a slow loop gets cursors and no changes.
 - [k381-update-stays-on-slow-path](k381-update-stays-on-slow-path.md): K381. An `Update` stayed slow if only its client's path to the leader was.
+- [k510-update-starves-behind-cut-path](k510-update-starves-behind-cut-path.md): K510. An `Update` starved if only its client could not reach the leader.
 - [k400-shared-reads](k400-shared-reads.md): K400 and K403. Reads that share a request affect each other.
 - [k462-fan-in-counted-removed-nodes](k462-fan-in-counted-removed-nodes.md): K462. Removed nodes made a small cluster count as a large one.
 

@@ -28,9 +28,8 @@ The fix of each ends the case that was found. These cases are outside it, and ha
 |---|---|---|
 | [K422](k422-resent-hold-gets-second-timeout.md) | A lost hold is captured late | Its leader runs `cc1d362a`. Or the `Capture` omits `expires_at`, and the caller's clock was ahead by the time until its resend, which no rule can decide |
 | [K307](k307-resend-after-drop-file.md#the-restore-command-of-cc1d362a) | A resend applies twice | After a restore by the command of `cc1d362a`: a leader ran that release, or the retention is below 40 minutes and a clock was ahead by over a quarter of it |
-| [K448](k448-two-recoveries-in-reduced-table.md) | A write is hidden | A node still runs `cc1d362a` |
+| [K448](k448-two-recoveries-in-reduced-table.md), [K464](k464-join-changed-rule-c.md) | A write is hidden | A node still runs `cc1d362a` |
 | [K453](k453-one-slow-machine-dates-restore.md) | A backup or restore gets a wrong date | Nodes are down, and both the command's machine and most nodes that answer have a wrong clock |
-| [K520](k520-salvage-horizon-before-its-writes.md) | A resend applies twice | A salvage missed the write's shard, and its request ID is dated after the restore |
 | [K454](k454-isolated-minority-dates-changes.md) | A change is dated in a closed period | A process has never reached most nodes, and those that answer have wrong clocks |
 | [K344](k344-leader-behind-mtu-black-hole.md) | Large writes fail | Only connections to the node's port drop large packets, and they pass 2 KiB |
 | [K347](k347-full-node-keeps-expired-files.md) | A full node keeps files | It has no state, or has restarted and never saw their tasks |
