@@ -37,3 +37,16 @@ func TestOverloadRefusesTheExcessOfItsOnset(t *testing.T) {
 		}
 	}
 }
+
+func TestShortTimeoutDoesNotEndTheBurstOfALongOne(t *testing.T) {
+	for _, shardCount := range []int{4, 400} {
+		f := newNodeFixture(t)
+		f.shards = f.shards[:shardCount]
+		burst := f.offerAdds(stepDuration, 500*time.Millisecond, 30*time.Second)
+		f.offerAdds(10*time.Millisecond, 100*time.Millisecond, 6*time.Second)
+		secondBurst := f.offerAdds(stepDuration, 100*time.Millisecond, 30*time.Second)
+		f.runFor(10 * time.Second)
+		f.expectOnlySuccesses(burst, 5000)
+		f.expectOnlySuccesses(secondBurst, 1000)
+	}
+}

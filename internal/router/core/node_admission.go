@@ -179,8 +179,11 @@ func (p *partition) acquireNodePermit(op *operation, now time.Duration) bool {
 // the shard as much as one that finishes. Under overload, a later operation will use the permit better.
 func (op *operation) computeQueueDeadline(now time.Duration) time.Duration {
 	isNew := op.isNewWork && op.laneID == laneOrdinary
+	isRefusing := isNew && (op.route.leader.admission.isOverloaded(now) || isOverloaded(op.getLane().refusedAt, now))
 	switch {
-	case isNew && (op.route.leader.admission.isOverloaded(now) || isOverloaded(op.getLane().refusedAt, now)):
+	case isRefusing && op.isExcess: // the refused operations may have shorter timeouts, and burstDetector ends this wait in an overload
+		return op.getLatestStartTime()
+	case isRefusing:
 		return min(now+(op.deadline-op.startedAt)/overloadedQueueDivisor, op.getLatestStartTime())
 	case isNew && op.sendCount == 0:
 		return op.startedAt + (op.deadline-op.startedAt)/2 // for the queues of its lane and its node together
