@@ -52,7 +52,7 @@ func (s *server) findLeader(ctx context.Context, shard quorum.ShardID) (*wqkvv1.
 			return status, nil
 		case <-time.After(leaderSearchInterval):
 		case <-ctx.Done():
-			return nil, newError(connect.CodeUnavailable, "shard %d has no leader that reaches a write quorum", shard)
+			return nil, newError(connect.CodeUnavailable, "node %s finds no leader of shard %d that reaches a write quorum", s.config.Name, shard)
 		}
 	}
 }

@@ -22,7 +22,7 @@ func newSettingsCommand() *cobra.Command {
 	}
 	flags := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		list, err := callAdmin(command.Context(), flags, wqkvv1connect.AdminClient.GetSettings, &wqkvv1.GetSettingsRequest{})
+		list, err := callWithReadyFallback(command.Context(), flags, wqkvv1connect.AdminClient.GetSettings, &wqkvv1.GetSettingsRequest{})
 		if err != nil {
 			return err
 		}
@@ -57,7 +57,7 @@ func newSettingsSetCommand() *cobra.Command {
 			}
 			request.Values[name] = value
 		}
-		list, err := callAdmin(command.Context(), flags, wqkvv1connect.AdminClient.SetSettings, request)
+		list, err := callWithReadyFallback(command.Context(), flags, wqkvv1connect.AdminClient.SetSettings, request)
 		if err != nil {
 			return err
 		}

@@ -206,12 +206,16 @@ type adminMethod[Request, Response any] func(wqkvv1connect.AdminClient, context.
 
 // callAdmin calls method on the endpoint that answers first, or on another node if that one was removed.
 func callAdmin[Request, Response any](ctx context.Context, flags *clientFlags, method adminMethod[Request, Response], request *Request) (*Response, error) {
-	nodes := &failoverClient{flags: flags}
+	return callCurrentMember(ctx, &failoverClient{flags: flags}, method, request)
+}
+
+// callCurrentMember is callAdmin that leaves the node which it asked last in nodes.current.
+func callCurrentMember[Request, Response any](ctx context.Context, nodes *failoverClient, method adminMethod[Request, Response], request *Request) (*Response, error) {
 	for attemptCount := 1; ; attemptCount++ {
 		if err := nodes.selectNode(ctx); err != nil {
 			return nil, err
 		}
-		response, err := callEndpoint(ctx, flags, nodes.current, method, request)
+		response, err := callEndpoint(ctx, nodes.flags, nodes.current, method, request)
 		if err == nil || !strings.Contains(err.Error(), identity.RemovedNodeMessage) || attemptCount == maxFailoverAttempts {
 			return response, err
 		}

@@ -26,6 +26,9 @@ import (
 type fakeAdminNode struct {
 	wqkvv1connect.UnimplementedAdminHandler
 	changeError error
+	isUnready   bool
+	// settingsCallCount counts the calls of SetSettings.
+	settingsCallCount atomic.Int64
 	// status replaces that of a healthy cluster.
 	status *wqkvv1.ClusterStatus
 	// pausedAtInit is closed by Init, after which the node answers nothing.
@@ -59,6 +62,7 @@ func (n *fakeAdminNode) IdentifyNode(context.Context, *connect.Request[wqkvv1.Id
 }
 
 func (n *fakeAdminNode) SetSettings(context.Context, *connect.Request[wqkvv1.SetSettingsRequest]) (*connect.Response[wqkvv1.SettingList], error) {
+	n.settingsCallCount.Add(1)
 	return connect.NewResponse(&wqkvv1.SettingList{}), n.changeError
 }
 
@@ -107,6 +111,11 @@ func startFakeAdminNodes(t *testing.T, first *fakeAdminNode) (addresses []string
 	for index, node := range []*fakeAdminNode{first, {}, {}, {}, {}} {
 		mux := http.NewServeMux()
 		mux.Handle(wqkvv1connect.NewAdminHandler(node))
+		mux.HandleFunc("/readyz", func(writer http.ResponseWriter, _ *http.Request) {
+			if node.isUnready {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+			}
+		})
 		mux.HandleFunc(transport.MapPath, func(writer http.ResponseWriter, request *http.Request) {
 			if _, err := transport.AcceptVersion(writer, request); err == nil {
 				_, _ = writer.Write(clusterMap.Encode()) // the client detects a short body
@@ -191,4 +200,17 @@ func (w *cancelingWriter) Write(data []byte) (int, error) {
 		w.cancel()
 	}
 	return len(data), nil
+}
+
+func TestSettingsSetLeavesAnUnreadyEndpointWithoutQuorum(t *testing.T) {
+	cutOff := &fakeAdminNode{isUnready: true, changeError: connect.NewError(connect.CodeUnavailable, errors.New("read the cluster map"))}
+	addresses := startFakeAdminNodes(t, cutOff)
+	runCommand(t, exitUnavailable, "settings", "set", "read_only=true", "--endpoints", addresses[0])
+	if count := cutOff.settingsCallCount.Load(); count != 1 {
+		t.Fatalf("the only endpoint got %d calls, expected 1", count)
+	}
+	// The command takes the endpoint that answers first.
+	for cutOff.settingsCallCount.Load() == 1 && !t.Failed() {
+		runCommand(t, exitSuccess, "settings", "set", "read_only=true", "--endpoints", strings.Join(addresses, ","))
+	}
 }

@@ -41,7 +41,7 @@ func newShardShowCommand() *cobra.Command {
 		if command.Flags().Changed("key") {
 			request.Target = &wqkvv1.ShowShardRequest_Key{Key: *key}
 		}
-		status, err := callAdmin(command.Context(), flags, wqkvv1connect.AdminClient.ShowShard, request)
+		status, err := callWithReadyFallback(command.Context(), flags, wqkvv1connect.AdminClient.ShowShard, request)
 		if err != nil {
 			return err
 		}
