@@ -13,7 +13,7 @@ func init() {
 		},
 		{
 			name: "overdue_credit_is_dropped", file: "core/creditchannel/channel.go",
-			original: "c.passToRouter(oldest, true)", replacement: "c.freeAttempt(oldest)",
+			original: "c.passToRouter(oldest, c.overdue.addAttempt(oldest))", replacement: "c.freeAttempt(oldest)",
 		},
 		{
 			name: "engine_drops_credit_messages", file: "core/engine/frames.go",
@@ -29,4 +29,13 @@ func init() {
 		added.testName = "TestCreditsTakeTheChannel"
 		mutants = append(mutants, added)
 	}
+	mutants = append(mutants, mutant{
+		name: "overdue_answer_is_dropped", file: "core/creditchannel/channel.go",
+		original: "c.finishOverdueAttempt(response.ID)", replacement: "",
+		testPackage: "testsupport/sim", testName: "TestPaymentsAmongSlowNodesRepeatNoStep",
+	}, mutant{
+		name: "overdue_credit_ends_twice", file: "core/creditchannel/overdue.go",
+		original: " && late.claim.TryAcquire()", replacement: "",
+		testPackage: "core/creditchannel", testName: "TestFirstResultEndsOverdueCredit",
+	})
 }

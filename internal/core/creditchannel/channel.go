@@ -52,8 +52,9 @@ type Host[Tag any] interface {
 	FindLeader(shard quorum.ShardID) quorum.NodeID
 	// IsResponsivePeer reports whether node is this one, or exchanges frames with it without a known fault.
 	IsResponsivePeer(node quorum.NodeID) bool
-	// SendByRouter takes over a credit. isOverdue means that its leader has not answered in time.
-	SendByRouter(destination quorum.ShardID, credit *command.Command, tag Tag, isOverdue bool)
+	// SendByRouter takes over a credit. claim is nil unless its leader has not answered in time, and still may.
+	// The router's result counts only if it acquires claim, which it may retain.
+	SendByRouter(destination quorum.ShardID, credit *command.Command, tag Tag, claim *Claim)
 	// CompleteCredit takes the destination's answer.
 	CompleteCredit(destination quorum.ShardID, tag Tag, result *command.Result)
 }
@@ -75,13 +76,14 @@ type route struct {
 	attemptCount int
 }
 
-// Channel is one node's end. Each credit of SendCredit gets exactly one call of Host.SendByRouter or Host.CompleteCredit.
+// Channel is one node's end. Each credit of SendCredit ends exactly once: by Host.CompleteCredit, or by a result of the router that counts.
 type Channel[Tag any] struct {
 	host Host[Tag]
 	// firstID is random, so that an answer to an earlier process matches no attempt.
 	firstID, lastStamp uint64
 	attempts           []attempt[Tag]
 	freeIndexes        []int
+	overdue            overdueAttempts[Tag]
 	// routes is indexed by shard.
 	routes []route
 	peers  []*peer
@@ -136,7 +138,7 @@ func (c *Channel[Tag]) selectPeer(destination quorum.ShardID, now time.Duration)
 func (c *Channel[Tag]) SendCredit(destination quorum.ShardID, credit *command.Command, tag Tag, now time.Duration) {
 	leader := c.selectPeer(destination, now)
 	if leader == nil {
-		c.host.SendByRouter(destination, credit, tag, false)
+		c.host.SendByRouter(destination, credit, tag, nil)
 		return
 	}
 	index := len(c.attempts)
@@ -177,9 +179,9 @@ func (c *Channel[Tag]) freeAttempt(ended *attempt[Tag]) {
 	c.freeIndexes = append(c.freeIndexes, c.getIndex(ended.id))
 }
 
-func (c *Channel[Tag]) passToRouter(failed *attempt[Tag], isOverdue bool) {
+func (c *Channel[Tag]) passToRouter(failed *attempt[Tag], claim *Claim) {
 	_ = c.credit.Decode(failed.body) // SendCredit has encoded it
-	c.host.SendByRouter(failed.destination, &c.credit, failed.tag, isOverdue)
+	c.host.SendByRouter(failed.destination, &c.credit, failed.tag, claim)
 	c.freeAttempt(failed)
 }
 
@@ -198,15 +200,21 @@ func (c *Channel[Tag]) ReceiveResponses(from quorum.NodeID, payload []byte, now 
 		answered := c.findAttempt(response.ID)
 		if answered != nil {
 			c.finishAttempt(answered, now)
+		} else {
+			c.finishOverdueAttempt(response.ID)
 		}
 	}
 	return nil
 }
 
+func isAnswer(result *command.Result) bool {
+	return result.Status == command.StatusOK || result.Status == command.StatusRejected
+}
+
 // finishAttempt acts on c.result.
 func (c *Channel[Tag]) finishAttempt(answered *attempt[Tag], now time.Duration) {
 	result := &c.result
-	if result.Status == command.StatusOK || result.Status == command.StatusRejected {
+	if isAnswer(result) {
 		result.AssignNumber(command.PeekKind(answered.body))
 		c.host.CompleteCredit(answered.destination, answered.tag, result)
 		c.freeAttempt(answered)
@@ -219,7 +227,7 @@ func (c *Channel[Tag]) finishAttempt(answered *attempt[Tag], now time.Duration) 
 		failed.leader = 0
 		failed.pausedUntil = now + pauseDuration
 	}
-	c.passToRouter(answered, false)
+	c.passToRouter(answered, nil)
 }
 
 // AddResponse queues the answer to the request with id in a RequestMessage of the node to.
@@ -253,6 +261,7 @@ func recycleBuffer(buffer []byte) []byte {
 // RunTimers passes the overdue credits to the router, and returns the time at which to call it again.
 // It follows TakeMessages.
 func (c *Channel[Tag]) RunTimers(now time.Duration) (dueAt time.Duration) {
+	c.overdue.removeEndedAttempts()
 	dueAt = math.MaxInt64
 	for _, awaited := range c.peers {
 		dueAt = min(dueAt, c.expireAttempts(awaited, now))
@@ -272,7 +281,7 @@ func (c *Channel[Tag]) expireAttempts(awaited *peer, now time.Duration) (dueAt t
 			return dueAt
 		}
 		awaited.noteOverdueRequest(now)
-		c.passToRouter(oldest, true)
+		c.passToRouter(oldest, c.overdue.addAttempt(oldest))
 	}
 	return math.MaxInt64
 }

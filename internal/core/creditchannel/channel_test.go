@@ -33,10 +33,12 @@ type fixture struct {
 	lastSequence uint64
 	// ends describes how the channel has ended each sequence.
 	ends map[uint64]string
+	// claims has the overdue sequences for which the router has no result yet.
+	claims map[uint64]*Claim
 }
 
 func newFixture(t *testing.T, bootID uint64) *fixture {
-	f := &fixture{t: t, now: time.Second, ends: map[uint64]string{}}
+	f := &fixture{t: t, now: time.Second, ends: map[uint64]string{}, claims: map[uint64]*Claim{}}
 	f.channel = New(f, bootID)
 	return f
 }
@@ -45,11 +47,25 @@ func (f *fixture) FindLeader(quorum.ShardID) quorum.NodeID { return preferredLea
 
 func (f *fixture) IsResponsivePeer(node quorum.NodeID) bool { return node != 0 && node != f.downNode }
 
-func (f *fixture) SendByRouter(_ quorum.ShardID, credit *command.Command, _ command.Delivery, isOverdue bool) {
+func (f *fixture) SendByRouter(_ quorum.ShardID, credit *command.Command, _ command.Delivery, claim *Claim) {
 	if string(credit.Key) != fmt.Sprint(credit.Credit.Delivery.Sequence) {
 		f.t.Errorf("the router got the key %q with sequence %d", credit.Key, credit.Credit.Delivery.Sequence)
 	}
-	f.recordEnd(credit.Credit.Delivery.Sequence, map[bool]string{false: "router", true: "overdue"}[isOverdue])
+	if claim == nil {
+		f.recordEnd(credit.Credit.Delivery.Sequence, "router")
+	} else {
+		f.claims[credit.Credit.Delivery.Sequence] = claim
+	}
+}
+
+// finishRoutedCredits gives each overdue credit the router's result.
+func (f *fixture) finishRoutedCredits() {
+	for sequence, claim := range f.claims {
+		if claim.TryAcquire() {
+			f.recordEnd(sequence, "overdue")
+		}
+	}
+	clear(f.claims)
 }
 
 func (f *fixture) CompleteCredit(_ quorum.ShardID, delivery command.Delivery, result *command.Result) {
@@ -107,6 +123,7 @@ func (f *fixture) runCredits(count int, latency time.Duration) {
 		sent := f.sendCredits(1, 1)
 		f.now += latency
 		f.channel.RunTimers(f.now - 1)
+		f.finishRoutedCredits()
 		for _, request := range sent {
 			f.answerRequest(request, command.Result{})
 		}
@@ -171,6 +188,7 @@ func TestSilentPeerIsGivenUpSoonAfterItsUsualLatency(t *testing.T) {
 	}
 	f.now = dueAt + stampUnit
 	f.channel.RunTimers(f.now)
+	f.finishRoutedCredits()
 	f.expectEnd(lost.sequence, "overdue")
 	f.sendCredits(2, 1)
 	f.expectEnd(f.lastSequence, "router")
@@ -185,6 +203,25 @@ func TestTimeoutFollowsRisingLatency(t *testing.T) {
 	f.runCredits(20, 100*time.Millisecond)
 	f.expectEnd(101, "overdue")
 	f.expectEnd(120, "answered")
+}
+
+func TestFirstResultEndsOverdueCredit(t *testing.T) {
+	f := newFixture(t, 7)
+	sent := f.sendCredits(1, 3)
+	f.now += time.Second
+	f.channel.RunTimers(f.now)
+	f.answerRequest(sent[0], command.Result{})
+	f.answerRequest(sent[0], command.Result{})
+	f.answerRequest(sent[1], command.Result{Status: command.StatusUnknown})
+	f.finishRoutedCredits()
+	f.answerRequest(sent[2], command.Result{})
+	for index, expected := range []string{"answered", "overdue", "overdue"} {
+		f.expectEnd(sent[index].sequence, expected)
+	}
+	f.channel.RunTimers(f.now)
+	if count := len(f.channel.overdue.byID) + len(f.channel.overdue.ids); count != 0 {
+		t.Errorf("%d elements remain for the overdue credits, expected 0", count)
+	}
 }
 
 func TestEveryCreditEndsOnce(t *testing.T) {
@@ -204,7 +241,12 @@ func TestEveryCreditEndsOnce(t *testing.T) {
 				return random.IntN(5) == 0
 			})
 			f.channel.RunTimers(f.now)
+			if random.IntN(10) == 0 {
+				f.finishRoutedCredits()
+			}
 		}
+		f.channel.RunTimers(f.now + peerLifetime/2)
+		f.finishRoutedCredits()
 		if f.channel.RunTimers(f.now+2*peerLifetime) != math.MaxInt64 || len(f.ends) != int(f.lastSequence) || len(f.channel.peers) > 0 {
 			t.Fatalf("seed %d: %d of %d credits have ended, and %d peers remain", seed, len(f.ends), f.lastSequence, len(f.channel.peers))
 		}

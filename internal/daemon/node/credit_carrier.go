@@ -58,7 +58,7 @@ func (l *eventLoop) SendCredit(destination quorum.ShardID, credit *command.Comma
 	if credit.Kind == command.Credit && clusterMap != nil && clusterMap.Supports(protocol.Version6) {
 		l.credits.channel.SendCredit(destination, credit, tag, l.iterationTime)
 	} else {
-		l.credits.SendByRouter(destination, credit, tag, false)
+		l.credits.SendByRouter(destination, credit, tag, nil)
 	}
 }
 
@@ -68,25 +68,25 @@ func (l *eventLoop) SendPaymentStep(tag coordinator.Tag, step *command.Command) 
 }
 
 // SendByRouter gives a credit a client's default timeout, so a shard that serves clients also takes credits.
-func (c *creditCarrier) SendByRouter(destination quorum.ShardID, credit *command.Command, tag carriedTag, isOverdue bool) {
+func (c *creditCarrier) SendByRouter(destination quorum.ShardID, credit *command.Command, tag carriedTag, claim *creditchannel.Claim) {
 	if tag.step.Source != 0 {
-		c.sendStepByRouter(tag.step, credit, isOverdue)
+		c.sendStepByRouter(tag.step, credit, claim)
 		return
 	}
 	delivery := tag.delivery
 	inbox := c.loop.node.inbox
-	c.loop.node.router.SubmitCredit(destination, credit, isOverdue, func(result *command.Result) {
-		if inbox.credits.addResult(shard.BuildCreditResult(destination, delivery, result)) {
+	c.loop.node.router.SubmitCredit(destination, credit, claim != nil, func(result *command.Result) {
+		if claim.TryAcquire() && inbox.credits.addResult(shard.BuildCreditResult(destination, delivery, result)) {
 			inbox.pushCall(func(target *engine.Engine) { inbox.credits.drainResults(target.CompleteCredit) })
 		}
 	})
 }
 
-func (c *creditCarrier) sendStepByRouter(tag coordinator.Tag, step *command.Command, isOverdue bool) {
+func (c *creditCarrier) sendStepByRouter(tag coordinator.Tag, step *command.Command, claim *creditchannel.Claim) {
 	inbox := c.loop.node.inbox
 	step.Credit.Delivery.Peer = tag.Source // it is not encoded, and the router selects its relays by it
-	c.loop.node.router.SubmitCredit(tag.Destination, step, isOverdue, func(result *command.Result) {
-		if inbox.steps.addResult(coordinator.BuildStepResult(tag, result)) {
+	c.loop.node.router.SubmitCredit(tag.Destination, step, claim != nil, func(result *command.Result) {
+		if claim.TryAcquire() && inbox.steps.addResult(coordinator.BuildStepResult(tag, result)) {
 			inbox.pushCall(func(target *engine.Engine) { inbox.steps.drainResults(target.CompletePaymentStep) })
 		}
 	})

@@ -4,6 +4,7 @@ package sim
 // channel passes them on. The channel may complete a credit only with an answer that a node has given to that credit.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -79,7 +80,7 @@ func (p *process) SendCredit(destination quorum.ShardID, credit *command.Command
 	case credit.Kind == command.Credit && p.clusterMap != nil && p.clusterMap.Supports(protocol.Version6):
 		p.credits.channel.SendCredit(destination, credit, sent, p.readClock().Monotonic)
 	default:
-		p.credits.submitToRouter(destination, credit, sent, false)
+		p.credits.submitToRouter(destination, credit, sent, nil)
 	}
 }
 
@@ -95,16 +96,16 @@ func (c *cluster) registerCredit(destination quorum.ShardID, request command.Com
 }
 
 // SendByRouter implements creditchannel.Host.
-func (k *creditCarrier) SendByRouter(destination quorum.ShardID, credit *command.Command, sent *sentCredit, isOverdue bool) {
-	if isOverdue {
+func (k *creditCarrier) SendByRouter(destination quorum.ShardID, credit *command.Command, sent *sentCredit, claim *creditchannel.Claim) {
+	if claim != nil {
 		k.process.cluster.count("channel: overdue credit passed to the router")
 	} else {
 		k.process.cluster.count("channel: other credit passed to the router")
 	}
-	k.submitToRouter(destination, credit, sent, isOverdue)
+	k.submitToRouter(destination, credit, sent, claim)
 }
 
-func (k *creditCarrier) submitToRouter(destination quorum.ShardID, credit *command.Command, sent *sentCredit, isOverdue bool) {
+func (k *creditCarrier) submitToRouter(destination quorum.ShardID, credit *command.Command, sent *sentCredit, claim *creditchannel.Claim) {
 	body := credit.AppendTo(nil)
 	if string(body) != sent.body {
 		failf("%s passes %x to its router for the credit %x", k.process.name, body, sent.body)
@@ -113,8 +114,13 @@ func (k *creditCarrier) submitToRouter(destination quorum.ShardID, credit *comma
 	requireNoError("decode a credit", request.Decode(body))
 	request.Credit.Delivery.Peer = sent.source
 	r := k.process.getEmbeddedRouter()
-	options := core.Options{Timeout: creditTimeout, CanRelay: true, IsOverdue: isOverdue}
-	r.schedule(0, func() { r.core.Submit(destination, &request, options, r.readClock(), sent.completeByRouter) })
+	options := core.Options{Timeout: cmp.Or(k.process.cluster.routedCreditTimeout, creditTimeout), CanRelay: true, IsOverdue: claim != nil}
+	complete := func(result *command.Result) {
+		if claim.TryAcquire() {
+			sent.completeByRouter(result)
+		}
+	}
+	r.schedule(0, func() { r.core.Submit(destination, &request, options, r.readClock(), complete) })
 }
 
 // CompleteCredit implements creditchannel.Host.

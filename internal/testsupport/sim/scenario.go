@@ -55,6 +55,8 @@ type scenario struct {
 	ledgerInterval time.Duration
 	// routesAllCredits keeps credits and payment steps out of the frames of peers.
 	routesAllCredits bool
+	// routedCreditTimeout replaces creditTimeout in the embedded routers, unless it is 0.
+	routedCreditTimeout time.Duration
 	// snapshotInterval applies only with payments.
 	snapshotInterval time.Duration
 
