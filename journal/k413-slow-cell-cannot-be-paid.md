@@ -19,6 +19,6 @@ One payment between accounts, resent for 25 s, failed every time as "not answeri
 A destination is silent after the old timeout plus that latency. An attempt with a `Prepare` in flight waits that long, and at least 3 s.
 
 **Cost.** The payments that start in the first second of a payee's outage are refused after 3 s instead of 1 s, and keep their reservations meanwhile. Later ones are refused at once, as before.
-Until a node has its first answer from a slow shard, it still refuses the payments that start more than 1 s after its first step. A step's tag has 8 more bytes.
+Until a node had its first answer from a slow shard, it still refused the payments that started more than 1 s after its first step; [K481](k481-first-payments-to-slow-cell.md) ends that. A step's tag has 8 more bytes.
 
 **Tests.** `TestFirstAttemptWaitsForSlowVoter`, `TestLateAnswerExtendsTimeoutsOfItsDestinationOnly` and `TestFastAnswersRestoreSilenceTimeout` in package `coordinator`.

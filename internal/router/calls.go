@@ -31,6 +31,9 @@ func (r *Router) SubmitCredit(shard quorum.ShardID, credit *command.Command, isO
 	r.submit(shard, credit, time.Time{}, core.Options{CanRelay: true, IsOverdue: isOverdue}, callback)
 }
 
+// GetRoundTrip returns the estimate for the node of the presumed leader of shard, or 0 without a connection.
+func (r *Router) GetRoundTrip(shard quorum.ShardID) time.Duration { return r.core.GetRoundTrip(shard) }
+
 // SubmitOrDefer is SubmitAs. But if canDefer is set and the shard's queue is full, it returns false and never calls callback.
 func (r *Router) SubmitOrDefer(caller CallerID, shard quorum.ShardID, request *command.Command, deadline time.Time, canDefer bool, callback Callback) bool {
 	return r.submit(shard, request, deadline, core.Options{Caller: caller, CanRelay: true, CanDefer: canDefer}, callback) != core.DeferredHandle

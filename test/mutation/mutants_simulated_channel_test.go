@@ -37,5 +37,9 @@ func init() {
 		name: "overdue_credit_ends_twice", file: "core/creditchannel/overdue.go",
 		original: " && late.claim.TryAcquire()", replacement: "",
 		testPackage: "core/creditchannel", testName: "TestFirstResultEndsOverdueCredit",
+	}, mutant{
+		name: "slow_destination_counts_as_silent", file: "core/shard/debit_admission.go",
+		original: "return state.pathAllowance", replacement: "return 0",
+		testPackage: "testsupport/sim", testName: "TestFirstPaymentsToSlowCellSucceed",
 	})
 }

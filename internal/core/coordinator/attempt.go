@@ -80,7 +80,6 @@ func (c *Coordinator[Request]) StartAttempt(request Request, body []byte, plan *
 	started.voters = make([]voter, 0, len(parties)-1)
 	keys := make([]byte, 0, len(body))
 	started.firstKeyHash = command.HashKey(parties[0].Key)
-	timeout := c.host.GetSilenceTimeout()
 	for index := range parties {
 		if !plan.IsVoter(index) {
 			continue
@@ -90,7 +89,7 @@ func (c *Coordinator[Request]) StartAttempt(request Request, body []byte, plan *
 		added := voter{key: keys[len(keys)-len(party.Key):], keyHash: command.HashKey(party.Key), legIndex: party.GetFirstLegIndex()}
 		added.destination = c.host.FindShard(added.keyHash)
 		added.isContended = c.node.contended.hasKey(added.keyHash, now)
-		if c.node.isSilent(added.destination, now, timeout) || c.node.isFull(added.destination, 3) {
+		if c.isSilent(added.destination) || c.node.isFull(added.destination, 3) {
 			c.failAttemptFor(started, &added)
 			return
 		}
@@ -211,7 +210,7 @@ func (c *Coordinator[Request]) failAfterError(failed *attempt[Request], asked *v
 // failAttemptFor fails an attempt whose voter is late, or cannot be asked.
 func (c *Coordinator[Request]) failAttemptFor(failed *attempt[Request], late *voter) {
 	status, refusal, fault := command.StatusExhausted, command.RefusalQueueFull, "is overloaded"
-	if c.node.isSilent(late.destination, c.host.GetNow(), c.host.GetSilenceTimeout()) {
+	if c.isSilent(late.destination) {
 		status, refusal, fault = command.StatusUnavailable, command.RefusalDestinationUnavailable, "is not answering"
 	}
 	c.failAttempt(failed, status, refusal, fmt.Sprintf("shard %d, which has a key of leg %d, %s, so this attempt moved no money", late.destination, late.legIndex, fault))
@@ -267,7 +266,8 @@ func (c *Coordinator[Request]) EndVotedAttempt(id command.AttemptID) (isCongeste
 func (c *Coordinator[Request]) getVoteTimeout(running *attempt[Request]) time.Duration {
 	var latency time.Duration
 	for index := range running.voters {
-		latency = max(latency, c.node.getDestination(running.voters[index].destination).latency)
+		id := running.voters[index].destination
+		latency = max(latency, c.node.getDestination(id).latency, c.host.GetPathAllowance(id))
 	}
 	return max(minVoteTimeout, c.host.GetSilenceTimeout()+latency)
 }

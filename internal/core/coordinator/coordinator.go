@@ -34,6 +34,8 @@ type Host[Request any] interface {
 	GetAppliedIndex() uint64
 	// GetSilenceTimeout returns the time in which a shard that is as fast as this one answers a step, even after an election.
 	GetSilenceTimeout() time.Duration
+	// GetPathAllowance returns the further time that the shard id needs because its node is slow or distant.
+	GetPathAllowance(id quorum.ShardID) time.Duration
 	// IsExpired reports that the caller of request has stopped waiting.
 	IsExpired(request Request) bool
 	// SubmitVotes routes the encoded write again, with votes. It neither retains nor modifies body.
@@ -123,7 +125,13 @@ func (c *Coordinator[Request]) Abandon() {
 
 // canSend reports whether a step that a tick can repeat should be sent to id now.
 func (c *Coordinator[Request]) canSend(id quorum.ShardID) bool {
-	return !c.node.isFull(id, 4) && !c.node.isSilent(id, c.host.GetNow(), c.host.GetSilenceTimeout())
+	return !c.node.isFull(id, 4) && !c.isSilent(id)
+}
+
+// isSilent asks for the path's allowance only after the usual timeout, so that a timely shard costs no lookup.
+func (c *Coordinator[Request]) isSilent(id quorum.ShardID) bool {
+	now, timeout := c.host.GetNow(), c.host.GetSilenceTimeout()
+	return c.node.isSilent(id, now, timeout) && c.node.isSilent(id, now, timeout+c.host.GetPathAllowance(id))
 }
 
 // sendStep sends a command whose Value is c.node.value.

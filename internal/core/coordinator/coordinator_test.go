@@ -50,14 +50,15 @@ func (l *leader) FindShard(keyHash uint64) quorum.ShardID {
 	l.routedCount++
 	return command.FindDataShard(keyHash, 4096)
 }
-func (l *leader) GetLedger() *ledger.State                { return l.ledger }
-func (l *leader) GetSnapshotNumber() uint64               { return 0 }
-func (l *leader) GetAppliedIndex() uint64                 { return 0 }
-func (l *leader) GetSilenceTimeout() time.Duration        { return silenceTimeout }
-func (l *leader) IsExpired(int) bool                      { return l.isExpired }
-func (l *leader) SubmitVotes(int, []byte, []byte)         { l.votedCount++ }
-func (l *leader) Respond(_ int, result *command.Result)   { l.results = append(l.results, *result) }
-func (l *leader) FailWaiter(int, coordinator.WaitFailure) { panic("the shard has no decision") }
+func (l *leader) GetLedger() *ledger.State                      { return l.ledger }
+func (l *leader) GetSnapshotNumber() uint64                     { return 0 }
+func (l *leader) GetAppliedIndex() uint64                       { return 0 }
+func (l *leader) GetPathAllowance(quorum.ShardID) time.Duration { return 0 }
+func (l *leader) GetSilenceTimeout() time.Duration              { return silenceTimeout }
+func (l *leader) IsExpired(int) bool                            { return l.isExpired }
+func (l *leader) SubmitVotes(int, []byte, []byte)               { l.votedCount++ }
+func (l *leader) Respond(_ int, result *command.Result)         { l.results = append(l.results, *result) }
+func (l *leader) FailWaiter(int, coordinator.WaitFailure)       { panic("the shard has no decision") }
 
 func (l *leader) ProposeEntry(entry *command.Command) uint64 {
 	l.settled = slices.AppendSeq(l.settled, entry.IterateSettledDecisions)

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"time"
+
 	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
 )
@@ -11,6 +13,8 @@ type CreditCarrier interface {
 	ReceiveCreditMessage(from quorum.NodeID, kind replica.MessageKind, payload []byte) error
 	// SendCreditMessages precedes the frames of each iteration. It may call SendCreditMessage.
 	SendCreditMessages()
+	// GetRoundTrip returns the time in which the node of the leader of destination answers this node, or 0 if that is unknown.
+	GetRoundTrip(destination quorum.ShardID) time.Duration
 }
 
 // SendCreditMessage adds payload to this iteration's frame for another node. It may be lost.

@@ -34,6 +34,8 @@ func (n *node) EncodeAppliedIndexes() []byte { return nil }
 
 func (n *node) SendClockMessage(quorum.NodeID, shard.ClockMessage) { panic("unexpected clock message") }
 
+func (n *node) GetRoundTrip(quorum.ShardID) time.Duration { return 0 }
+
 func (n *node) FindMajorityLoss(quorum.ShardID) (since time.Duration, isLost bool) { return 0, false }
 
 func (n *node) SendPaymentStep(coordinator.Tag, *command.Command) {

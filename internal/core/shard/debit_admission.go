@@ -25,6 +25,12 @@ const (
 	probeTimeout = 2 * linkStallTimeout
 	// probeLifetime exceeds the router's timeout. A result is lost if its source shard has left the node.
 	probeLifetime = 6 * time.Second
+	// A write takes up to pathAllowanceRoundTrips in a shard whose nodes have just turned slow: one for a dial, and five for the call.
+	pathAllowanceRoundTrips = 6
+	// maxPathRoundTrip keeps the first answer after a long pause from excusing as long a silence.
+	maxPathRoundTrip = time.Second
+	// pathAllowanceLifetime limits the calls of Host.GetRoundTrip, which takes a lock of the router.
+	pathAllowanceLifetime = 20 * time.Millisecond
 )
 
 // destinationState is what a node knows of a shard that it sends credits to.
@@ -34,6 +40,8 @@ type destinationState struct {
 	awaitedSince, probedSince time.Duration
 	probeEndsAt               time.Duration
 	credits                   admission.InFlight
+	// pathAllowance is valid until pathAllowanceExpiresAt.
+	pathAllowance, pathAllowanceExpiresAt time.Duration
 }
 
 func (e *Env) getDestination(id quorum.ShardID) *destinationState {
@@ -41,6 +49,17 @@ func (e *Env) getDestination(id quorum.ShardID) *destinationState {
 		e.destinations = append(e.destinations, make([]destinationState, missingCount)...)
 	}
 	return &e.destinations[id]
+}
+
+// getPathAllowance returns the part of a silence of the shard id that its node's latency explains. A slow node answers
+// a ping several round trips before its first commit, and a dead one never does.
+func (e *Env) getPathAllowance(id quorum.ShardID) time.Duration {
+	state := e.getDestination(id)
+	if e.Now >= state.pathAllowanceExpiresAt {
+		state.pathAllowance = pathAllowanceRoundTrips * min(e.Host.GetRoundTrip(id), maxPathRoundTrip)
+		state.pathAllowanceExpiresAt = e.Now + pathAllowanceLifetime
+	}
+	return state.pathAllowance
 }
 
 func (d *destinationState) noteCredit(now time.Duration) {
@@ -98,7 +117,7 @@ func (s *Shard) checkDestination(to []byte, delay time.Duration) command.Result 
 		return command.Result{}
 	}
 	refusal := command.Result{Status: command.StatusUnavailable, Message: fmt.Sprintf("shard %d, which has the key `to`, answers no read, so this attempt moved nothing", id)}
-	if s.probeDestination(id, to) > probeTimeout+4*s.replica.GetLatency(quorum.Write) {
+	if s.probeDestination(id, to) > probeTimeout+4*s.replica.GetLatency(quorum.Write)+s.env.getPathAllowance(id) {
 		refusal.Refusal = command.RefusalDestinationUnavailable // which ends a router's retries
 	}
 	return refusal
@@ -106,12 +125,12 @@ func (s *Shard) checkDestination(to []byte, delay time.Duration) command.Result 
 
 // isLinkOverloaded is true for a link that would be stalled, but whose credits wait behind those of other shards.
 func (s *Shard) isLinkOverloaded(id quorum.ShardID) bool {
-	return s.deliveries.hasOpenDelivery(id) && !s.isLinkStalled(id) && s.isSilentSince(s.deliveries.links.FindEnd(id).progressAt)
+	return s.deliveries.hasOpenDelivery(id) && !s.isLinkStalled(id) && s.isSilentSince(id, s.deliveries.links.FindEnd(id).progressAt)
 }
 
 func (s *Shard) isDestinationSuspect(id quorum.ShardID) bool {
 	state := s.env.getDestination(id)
-	if state.awaitedSince != 0 && s.isSilentSince(state.awaitedSince) {
+	if state.awaitedSince != 0 && s.isSilentSince(id, state.awaitedSince) {
 		return true
 	}
 	downSince, isDown := s.env.Host.FindMajorityLoss(id)

@@ -161,11 +161,12 @@ func (d *deliveries) hasOpenDelivery(destination quorum.ShardID) bool {
 
 func (s *Shard) isLinkStalled(destination quorum.ShardID) bool {
 	return s.deliveries.hasOpenDelivery(destination) &&
-		s.isSilentSince(max(s.deliveries.links.FindEnd(destination).progressAt, s.env.getDestination(destination).credits.GetMarkTime()))
+		s.isSilentSince(destination, max(s.deliveries.links.FindEnd(destination).progressAt, s.env.getDestination(destination).credits.GetMarkTime()))
 }
 
-func (s *Shard) isSilentSince(since time.Duration) bool {
-	return s.env.Now-since > linkStallTimeout+4*s.replica.GetLatency(quorum.Write)
+func (s *Shard) isSilentSince(destination quorum.ShardID, since time.Duration) bool {
+	excess := s.env.Now - since - linkStallTimeout - 4*s.replica.GetLatency(quorum.Write)
+	return excess > 0 && excess > s.env.getPathAllowance(destination)
 }
 
 // isLinkThrottled reports whether the link to destination may have only one credit in flight.

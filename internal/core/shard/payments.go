@@ -204,6 +204,10 @@ func (h *coordinatorHost) GetSilenceTimeout() time.Duration {
 	return linkStallTimeout + 4*h.replica.GetLatency(quorum.Write)
 }
 
+func (h *coordinatorHost) GetPathAllowance(id quorum.ShardID) time.Duration {
+	return h.env.getPathAllowance(id)
+}
+
 func (h *coordinatorHost) SendPaymentStep(tag coordinator.Tag, step *command.Command) {
 	h.env.addTransitRequest(tag.Destination)
 	h.env.Host.SendPaymentStep(tag, step)

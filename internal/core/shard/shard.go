@@ -33,6 +33,8 @@ type Host interface {
 	// SendCredit is that of engine.Host. It also carries the read that probes a destination.
 	SendCredit(destination quorum.ShardID, credit *command.Command)
 	coordinator.Sender
+	// GetRoundTrip returns the time in which the node of a shard's leader answers this node, or 0 if that is unknown.
+	GetRoundTrip(destination quorum.ShardID) time.Duration
 	// FindMajorityLoss reports whether half of a shard's intended members are known to be down, and since when the last of them is.
 	FindMajorityLoss(id quorum.ShardID) (since time.Duration, isLost bool)
 	// DescribeResourceLimit returns the message of a refusal for memory or disk space.

@@ -108,6 +108,10 @@ func (c *creditCarrier) IsResponsivePeer(node quorum.NodeID) bool {
 	return c.loop.engine.IsResponsivePeer(node)
 }
 
+func (c *creditCarrier) GetRoundTrip(destination quorum.ShardID) time.Duration {
+	return c.loop.node.router.GetRoundTrip(destination)
+}
+
 func (c *creditCarrier) SendCreditMessages() {
 	c.channel.TakeMessages(func(to quorum.NodeID, kind replica.MessageKind, payload []byte) {
 		if to == c.loop.node.id {

@@ -109,6 +109,18 @@ func (r *Core) GetOverdueReadAge(shard quorum.ShardID) time.Duration {
 	return computeHedgeDelay(latency)
 }
 
+// GetRoundTrip returns the latest estimate for the node of the presumed leader of shard, or 0 without a connection.
+func (r *Core) GetRoundTrip(shard quorum.ShardID) time.Duration {
+	p := &r.partitions[shard%partitionCount]
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	index := int(shard / partitionCount)
+	if index >= len(p.routes) || p.routes[index] == nil {
+		return 0
+	}
+	return p.routes[index].leader.getRoundTrip()
+}
+
 // FindReadOutages returns the shards that have left all reads unanswered for outageDelay.
 func (r *Core) FindReadOutages(now time.Duration) map[quorum.ShardID]bool {
 	shards := map[quorum.ShardID]bool{}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -48,6 +49,15 @@ func (s *Session) GetNodeID() quorum.NodeID { return s.id }
 
 // IsConnected reports whether the session has an open connection.
 func (s *Session) IsConnected() bool { return s.conn.Load() != nil }
+
+// getRoundTrip uses the duration of the dial until the first ping is answered.
+func (s *Session) getRoundTrip() time.Duration {
+	conn := s.conn.Load()
+	if conn == nil {
+		return 0
+	}
+	return cmp.Or(conn.readLatency.Load(), max(conn.openedAt-s.dialStartedAt.Load(), 0))
+}
 
 // Connect starts a dial if one is due, and reports whether the node has answered on an open connection.
 func (s *Session) Connect(now time.Duration) bool {

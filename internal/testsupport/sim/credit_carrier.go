@@ -147,6 +147,14 @@ func (k *creditCarrier) IsResponsivePeer(node quorum.NodeID) bool {
 	return !k.process.cluster.routesAllCredits && k.process.engine.IsResponsivePeer(node)
 }
 
+// GetRoundTrip implements engine.CreditCarrier.
+func (k *creditCarrier) GetRoundTrip(destination quorum.ShardID) time.Duration {
+	if k.process.router == nil {
+		return 0
+	}
+	return k.process.router.core.GetRoundTrip(destination)
+}
+
 // SendCreditMessages implements engine.CreditCarrier.
 func (k *creditCarrier) SendCreditMessages() {
 	p := k.process

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -71,5 +72,37 @@ func TestPaymentsAmongSlowNodesRepeatNoStep(t *testing.T) {
 				t.Fatal(err)
 			}
 		})
+	}
+}
+
+func TestFirstPaymentsToSlowCellSucceed(t *testing.T) {
+	for _, pattern := range []Pattern{SpreadTransfers, SpreadPayments} {
+		// Without an earlier load, the embedded routers must first dial the slow nodes.
+		for _, healthyDuration := range []time.Duration{0, 2 * time.Second} {
+			t.Run(fmt.Sprint(pattern, " after ", healthyDuration), func(t *testing.T) {
+				t.Parallel()
+				checkPaymentsToSlowCell(t, 1, pattern, healthyDuration)
+			})
+		}
+	}
+}
+
+func checkPaymentsToSlowCell(t *testing.T, seed uint64, pattern Pattern, healthyDuration time.Duration) {
+	const slowDuration = 5 * time.Second
+	c := newCluster(seed, nil)
+	err := c.catchViolation(func() {
+		load := c.startPaymentCluster(24, 24, pattern)
+		load.startOpenLoop(50, healthyDuration+slowDuration)
+		c.runFor(healthyDuration)
+		for _, n := range c.nodes {
+			if c.clusterMap.FindNode(n.id).Cell == 0 {
+				c.delayNode(n, false)
+			}
+		}
+		c.runFor(slowDuration)
+		load.requireSuccessfulCalls()
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
 }
