@@ -12,7 +12,7 @@ An inbox now releases the array of a past burst, and `Stats` counts the links.
 
 **Tests.** `TestUnusedLinksTakeNoMemory`; `TestSparseLinksHaveTheFloorsOfAnArray` compares random uses, resets and reloads with an array.
 
-**Remainder.** A used link keeps about 150 bytes for both ends for good: without its floor a delayed credit would apply twice. So the cost still reaches shards × replicas per node × 150 bytes once every pair has had a transfer:
+**Remainder,** until [the limit](#a-limit-on-the-links). A used link keeps about 150 bytes for both ends for good: without its floor a delayed credit would apply twice. So the cost still reaches shards × replicas per node × 150 bytes once every pair has had a transfer:
 20 MB at 2,400 shards on 300 nodes, but 1.4 GB at 3,072 on five, after about ten million transfers. The sizing rule has that term. Retiring idle links would need an exchange between both shards.
 
 **Cost.** A binary search per access. No format changes.
@@ -38,3 +38,24 @@ They differ only in whether the source has settled that sequence, so the destina
 | Open each link by an exchange with a number from the destination, and retire it by another | Safe on paper. It needs new entries and a protocol version, two more commits on every cold link, and new rules for snapshots, restores and `reset-links`, which all compare the two floors |
 
 None was built, so this does not show that no safe fix exists. Leaving out the last option is a judgment of risk: the remainder costs memory that the sizing rule predicts, and a mistake here creates money.
+
+## A limit on the links
+
+All of those options tried to retire a link. But since protocol version 6 a transfer need not open one: the two-phase commit keeps nothing per pair of shards,
+and a leader already chooses it for a [key that is being converted](k417-busy-key-cannot-be-converted.md).
+
+**Fix.** A node divides a tenth of its `memory-limit` among its replicas, at 260 bytes per link. A leader whose shard has that many outboxes collects votes for a transfer or a capture to any other shard.
+Every inbox is the end of an outbox, so the total is bounded. No entry or format changes, and no floor is dropped. 2,400 shards on 300 nodes need 30 MB of a budget of 430, and keep all their links.
+
+| Five processes, 512 shards, a limit of 128 MiB, one run each | Before | After |
+|---|---|---|
+| State bytes added by each transfer from about the 125,000th to the 230,000th, with its outcome | 155 | 69 |
+
+360 combinations of payer, payee and call gave the same balances with and without links, on processes. The responses differed only in `refunded`,
+and for a payee that has both another asset and no room: the link names the asset, and the votes name `max_balance`.
+
+**Cost.** A transfer beyond the limit takes the CPU time and the extra commit of a payment between accounts, and a [rollback](../docs/payment-protocol.md#after-a-rollback) is not detected for it. The first destinations keep their links, however seldom they are used.
+
+**Limits.** Links from before version 6 stay. The leader judges by its applied state and its own memory, so unapplied transfers can exceed the limit, as can one whose balance suffices only when it is applied.
+
+**Tests.** `link_limit_test.go` in package `engine`, with a mutant. Every other ledger seed of the simulator has room for at most two links per shard.

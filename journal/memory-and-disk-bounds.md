@@ -6,7 +6,7 @@ The last line of defense is the live heap: above 75% of `memory-limit` a node re
 | Structure | Grows with | Bound | Counted by |
 |---|---|---|---|
 | Keys, outcomes, holds, transfers | Writes | Retentions; 65,536 transfers per shard, plus 256 per link | `wqkv_state_bytes` |
-| Links ([K80](k80-sparse-links.md)) | Shard pairs that have had a transfer | Shards × replicas × 150 bytes | `wqkv_state_bytes` |
+| Links ([K80](k80-sparse-links.md)) | Shard pairs that have had a transfer | Shards × replicas × 150 bytes, up to a tenth of `memory-limit` | `wqkv_state_bytes` |
 | Savepoints | Writes during a backup | 8 per shard | Released at the memory limit |
 | Entries for lagging members | Faults | 2 MiB per shard | 1/32 of `memory-limit` |
 | Entries in a replay ([K81](k81-replay-memory.md)) | The log | Its last part | 1/16 of `memory-limit` |

@@ -41,5 +41,9 @@ func init() {
 		name: "slow_destination_counts_as_silent", file: "core/shard/debit_admission.go",
 		original: "return state.pathAllowance", replacement: "return 0",
 		testPackage: "testsupport/sim", testName: "TestFirstPaymentsToSlowCellSucceed",
+	}, mutant{
+		name: "links_have_no_limit", file: "core/shard/payments.go",
+		original: " || s.exceedsLinkLimit(write)", replacement: "",
+		testPackage: "core/engine", testName: "TestPaymentsBeyondLinkLimitCollectVotes",
 	})
 }

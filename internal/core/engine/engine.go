@@ -87,6 +87,7 @@ func New(config Config, host Host, restored *Restored, now Time) *Engine {
 	e.rounds.Init(&e.env.Env, (*roundHost)(e))
 	e.env.MaxTailBytes = e.options.MaxTailBytes
 	e.env.MaxNodeTailBytes = e.options.MaxNodeTailBytes
+	e.env.SetLinkBudget(e.options.MaxLinkBytes, 0)
 	e.env.FeedBatches.MaxBytes = e.options.FeedCacheBytes
 	e.env.Files.Init(&e.env.Env, (*archiveHost)(e), e.options.Archive)
 	e.env.Lookups.Init(e.self, e.bootID, e.options.Archive.FilterBytes, (*lookupHost)(e))
@@ -225,6 +226,7 @@ func (e *Engine) tick() {
 	if isDue(&e.maintainAt, now, maintenanceInterval) {
 		e.updatePeerSet()
 		e.updateShardLimits()
+		e.env.SetLinkBudget(e.options.MaxLinkBytes, len(e.shardList))
 	}
 	e.env.CreditResendBudget = e.options.MaxIterationWeight
 	e.env.BaseLatency = e.monitor.EstimateBaseLatency()

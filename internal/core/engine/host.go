@@ -120,6 +120,8 @@ type Options struct {
 	MaxNodeTailBytes int64
 	// FeedCacheBytes bounds the parts of history files that wait for the next pages of the feed.
 	FeedCacheBytes int64
+	// MaxLinkBytes bounds the links that the node's shards open to other shards.
+	MaxLinkBytes int64
 }
 
 // DefaultOptions returns the production settings.
@@ -141,5 +143,6 @@ func DefaultOptions() Options {
 		MaxTailBytes:           32 << 20,
 		MaxNodeTailBytes:       16 << 30,
 		FeedCacheBytes:         256 << 20,
+		MaxLinkBytes:           16 << 30,
 	}
 }

@@ -44,6 +44,14 @@ func (t *transitState) countLinkBytes() int64 {
 	return t.outboxes.CountMemoryBytes() + t.inboxes.CountMemoryBytes() + int64(t.outboxes.Len()+t.inboxes.Len())*arrayBytes
 }
 
+// CountOutboxes returns the number of links whose source end takes memory.
+func (s *State) CountOutboxes() int { return s.transit.outboxes.Len() }
+
+// HasOutbox reports whether the link to destination is one of those.
+func (s *State) HasOutbox(destination quorum.ShardID) bool {
+	return s.transit.outboxes.FindEnd(destination) != nil
+}
+
 // getOutbox returns a copy of the source's end of the link to destination.
 func (t *transitState) getOutbox(destination quorum.ShardID) outbox {
 	if link := t.outboxes.FindEnd(destination); link != nil {

@@ -88,7 +88,7 @@ func (s *Shard) proposeDefaultAsset() {
 // needsDecision reports whether write is a Transfer or a Capture that no link may carry, by the applied state.
 func (s *Shard) needsDecision(write *command.Command, keyHash uint64) bool {
 	return (write.Kind == command.Transfer || write.Kind == command.Capture) &&
-		(len(write.Votes) > 0 || s.isConverting(keyHash) || !s.machine.getPayments().UsesLink(write, keyHash))
+		(len(write.Votes) > 0 || s.isConverting(keyHash) || !s.machine.getPayments().UsesLink(write, keyHash) || s.exceedsLinkLimit(write))
 }
 
 // routeToDecision proposes write, whose encoding is body, unless it first needs votes.

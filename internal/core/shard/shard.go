@@ -94,6 +94,8 @@ type Env struct {
 	expiry    expiryBudget
 	pages     pageQueue
 	feed      feedState
+	// maxOutboxCount is the number of links from which a shard opens no more.
+	maxOutboxCount int64
 	// destinations is indexed by shard.
 	destinations []destinationState
 	// sharedCredits has the credits to all of them.

@@ -26,6 +26,8 @@ const (
 	maxStateCopyHeapPercent = 90
 	// retainedLogDivisor gives the log that is kept for dead members its part of the memory limit. With slack, it takes up to three times that.
 	retainedLogDivisor = 32
+	// linkMemoryDivisor gives the links between shards their part.
+	linkMemoryDivisor = 10
 	// hysteresisPercent keeps a node at a limit from switching at every check.
 	hysteresisPercent      = 5
 	maxDiskHysteresisBytes = 64 << 20
@@ -62,6 +64,7 @@ func (c *Config) applyResourceDefaults() error {
 		c.MemoryLimitBytes = int64(limitBytes)
 	}
 	c.Engine.RetainedLogBudgetBytes = min(c.Engine.RetainedLogBudgetBytes, int(c.MemoryLimitBytes/retainedLogDivisor))
+	c.Engine.MaxLinkBytes = min(c.Engine.MaxLinkBytes, c.MemoryLimitBytes/linkMemoryDivisor)
 	fitArchiveOptions(&c.Engine, c.MemoryLimitBytes)
 	return nil
 }

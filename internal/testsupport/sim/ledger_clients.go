@@ -40,6 +40,14 @@ func (c *cluster) configureLedger(s *scenario) {
 	s.faultInterval = max(s.faultInterval, 100*millisecond)
 }
 
+// limitLinks gives every other ledger seed room for at most two links per shard.
+func limitLinks(s *scenario, seed uint64) {
+	ledgerIndex := int64(seed / ledgerSeedInterval)
+	if ledgerIndex%2 == 1 {
+		s.options.MaxLinkBytes = ledgerIndex % 3 * 300 * int64(s.dataShardCount)
+	}
+}
+
 type ledgerWorkload struct {
 	ledgerKeys     []*ledgerKey
 	ledgerPayments map[command.RequestID]*ledgerPayment

@@ -56,6 +56,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 			c.configureOnset(&s)
 		} else if isLedgerSeed(seed) {
 			c.configureLedger(&s)
+			limitLinks(&s, seed)
 		}
 		s.routesAllCredits = seed%otherCellSeedInterval == 0
 		if seed%upgradeSeedInterval == 0 {
