@@ -64,4 +64,4 @@ An early ballot now stays open for 3 s. One delay is out of reach here: until th
 
 **Tests.** `early_term_test.go` has the schedules, each with its mutant. `TestCutMinorityLeavesAWorkingLeaderItsTerm` and `TestMajorityReplacesALeaderThatCannotHearIt` run lasting and flapping cuts in the simulator.
 
-What remains of that delay is the known issue K421. The promise of one delay stays in the guarantees.
+What remains of that delay is the known issue [K421](k421-slow-uplink.md). The promise of one delay stays in the guarantees.

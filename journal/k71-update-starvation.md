@@ -72,7 +72,18 @@ A fast client whose own turn times out waits in arrival order once. **Test:** `T
 
 Such an `Update` still never commits while others keep changing its key. If it needs the time D, it can commit only if the value at the start of D is the value at its end, so every other change of the key must wait for D.
 One history has a slow caller and an `Add` with a timeout below D, which arrives just after the slow turn starts. Either the `Add` times out on a healthy cluster, or the `Update` loses again; repeating it starves one of them.
-So any limit leaves this case, and a higher one extends the delay of seconds above to all of the key's writes. The limit stays below a second. A higher one was not run.
+So any limit leaves this case, and a higher one extends the delay of seconds above to all of the key's writes. The limit stays below a second.
+
+**Failed attempt: a limit of 2.4 s,** with 2.5 s for a waiter and 8 s for a key's history. One run each beside 50 fast `Update`s/s, on busy CPUs:
+
+| Limit | Function | Slow calls that failed | Fast calls: median and longest, ms |
+|---|---|---|---|
+| 900 ms | 1 s | 9 of 10 | 2, 23 |
+| 2.4 s | 1 s | 1 of 10 | 394, 1,998 |
+| 2.4 s | 2 s | 2 of 3 | 3, 1,987 |
+| 2.4 s | 3 s | 4 of 4 | 2, 59 |
+
+It moves the threshold, still fails the first slow call while the turns grow, and makes every other caller of the key pay for one slow function.
 
 Such a call now fails early, with `update_too_slow` and its function's duration: after 1.5 s for a function of 1 s beside 50 `Update`s/s, instead of at its timeout.
 Failing at the first rejection would break a slow function on a key that changes only now and then, whose second attempt commits. So the client first reads the key up to five times, a tenth of that duration apart, and gives up only if it has changed each time.
