@@ -56,13 +56,21 @@ func (s *tenantStore) Submit(request *command.Command, deadline time.Time, done 
 		return
 	}
 	placed := *request
-	placed.Key = append(slices.Clip(request.Key), '/', '@', '@', '@')
-	suffix := placed.Key[len(request.Key)+1:]
+	placed.Key = s.placeKey(request.Key)
+	if len(request.Transfer.Destination) > 0 {
+		placed.Transfer.Destination = s.placeKey(request.Transfer.Destination)
+	}
+	s.router.Submit(s.router.FindShard(placed.Key), &placed, deadline, done)
+}
+
+// placeKey returns key with its suffix.
+func (s *tenantStore) placeKey(key []byte) []byte {
+	placed := append(slices.Clip(key), '/', '@', '@', '@')
+	suffix := placed[len(key)+1:]
 	for attempt := 0; ; attempt++ {
 		suffix[0], suffix[1], suffix[2] = '@'|byte(attempt&63), '@'|byte(attempt>>6&63), '@'|byte(attempt>>12&63)
-		if shard := s.clusterMap.FindShard(command.HashKey(placed.Key)); s.isAllowed[shard] {
-			s.router.Submit(shard, &placed, deadline, done)
-			return
+		if s.isAllowed[s.clusterMap.FindShard(command.HashKey(placed))] {
+			return placed
 		}
 	}
 }
