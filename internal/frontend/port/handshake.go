@@ -10,6 +10,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,10 +71,34 @@ func (c *inputCharge) end() {
 // handshakeConn is the socket below TLS. Its input is charged until the handshake ends.
 type handshakeConn struct {
 	net.Conn
-	charge inputCharge
+	charge   inputCharge
+	deadline time.Time
+	// slotQueue is the queue of which the handshake holds a slot. It is nil once the handshake has ended.
+	slotQueue *handshakeQueue
 }
 
 func (c *handshakeConn) Read(buffer []byte) (int, error) { return c.charge.readFrom(c.Conn, buffer) }
+
+// Write ends the slot, since a server replies to a ClientHello before it reads again.
+func (c *handshakeConn) Write(buffer []byte) (int, error) {
+	c.releaseSlot()
+	return c.Conn.Write(buffer)
+}
+
+func (c *handshakeConn) acquireSlot(queue *handshakeQueue) error {
+	if !queue.acquire(func() bool { return time.Now().After(c.deadline) || hasEndedInput(c.Conn) }) {
+		return errHandshakeAbandoned
+	}
+	c.slotQueue = queue
+	return nil
+}
+
+func (c *handshakeConn) releaseSlot() {
+	if c.slotQueue != nil {
+		c.slotQueue.release()
+		c.slotQueue = nil
+	}
+}
 
 // NetConn returns the wrapped connection.
 func (c *handshakeConn) NetConn() net.Conn { return c.Conn }
@@ -112,10 +137,25 @@ type handshakeListener struct {
 }
 
 func newHandshakeListener(inner net.Listener, config *tls.Config, stalls *stallGuard) net.Listener {
-	l := &handshakeListener{Listener: inner, config: config, stalls: stalls, conns: make(chan net.Conn), acceptErrors: make(chan error)}
+	l := &handshakeListener{Listener: inner, config: buildQueuedConfig(config, runtime.GOMAXPROCS(0)), stalls: stalls, conns: make(chan net.Conn), acceptErrors: make(chan error)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	go l.acceptSockets()
 	return l
+}
+
+// buildQueuedConfig returns config with a queue of slotCount slots, for handshakes over a handshakeConn.
+func buildQueuedConfig(config *tls.Config, slotCount int) *tls.Config {
+	queue, queued := &handshakeQueue{freeSlotCount: slotCount}, config.Clone()
+	queued.GetConfigForClient = func(hello *tls.ClientHelloInfo) (selected *tls.Config, err error) {
+		// This precedes the slot because it may read the certificate from a disk.
+		if config.GetConfigForClient != nil {
+			if selected, err = config.GetConfigForClient(hello); err != nil {
+				return nil, err
+			}
+		}
+		return selected, hello.Conn.(*handshakeConn).acquireSlot(queue)
+	}
+	return queued
 }
 
 func (l *handshakeListener) acceptSockets() {
@@ -136,10 +176,14 @@ func (l *handshakeListener) runHandshake(socket net.Conn) {
 	closeSocket := func() { socket.Close() }
 	defer context.AfterFunc(l.ctx, closeSocket)()
 	meter := bufferlimit.Meter{Account: l.stalls.anonymous.NewAccount(closeSocket)}
-	inner := &handshakeConn{socket, inputCharge{meter: meter, unchargedBytes: unchargedHandshakeBytes, maxBytes: math.MaxInt}}
+	inner := &handshakeConn{
+		Conn: socket, deadline: time.Now().Add(l.stalls.timeout),
+		charge: inputCharge{meter: meter, unchargedBytes: unchargedHandshakeBytes, maxBytes: math.MaxInt},
+	}
 	secure := tls.Server(inner, l.config)
-	_ = socket.SetDeadline(time.Now().Add(l.stalls.timeout)) // It fails only on a closed socket.
+	_ = socket.SetDeadline(inner.deadline) // It fails only on a closed socket.
 	err := secure.Handshake()
+	inner.releaseSlot()
 	_ = socket.SetDeadline(time.Time{}) // It fails only on a closed socket.
 	handshakeBytes := inner.charge.readBytes
 	inner.charge.end()

@@ -29,10 +29,15 @@ func (g *stallGuard) prepareWatch(writer *guardedWriter, request *http.Request) 
 	writer.maxWriteBytes = watchWriteBytes
 	h2server.MarkRepeatable(request.Context())
 	conn, _ := request.Context().Value(connKey{}).(net.Conn)
+	if socket, ok := findSystemSocket(conn); ok {
+		setWatchSocketOptions(socket, g.timeout)
+	}
+}
+
+// findSystemSocket returns the lowest layer of conn, unless that is no socket.
+func findSystemSocket(conn net.Conn) (syscall.Conn, bool) {
 	if socket, ok := poll.FindLayer[*poll.Socket](conn); ok {
 		conn = socket.Conn
 	}
-	if socket, ok := poll.FindLayer[syscall.Conn](conn); ok {
-		setWatchSocketOptions(socket, g.timeout)
-	}
+	return poll.FindLayer[syscall.Conn](conn)
 }
