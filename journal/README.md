@@ -77,6 +77,8 @@ Bugs:
 - [K174](k174-limited-leader-without-successor.md): A limited leader without a successor accepted new data.
 - [K203](k203-simulated-shard-stays-in-recovery.md): A member that was removed and added again refused every state copy.
 - [k340-one-way-split](k340-one-way-split.md): K340 and K356. A minority that cannot hear the leader stops its shard.
+- [k421-slow-uplink](k421-slow-uplink.md): K421. Why writes wait two delays behind a slow uplink.
+- [k357-nearly-all-nodes-slow](k357-nearly-all-nodes-slow.md): K357. Which calls must fail when nearly all nodes turn slow.
 
 ## Health, planning and placement
 
@@ -257,6 +259,8 @@ Bugs:
 - [k418-wrong-result-fields](k418-wrong-result-fields.md): K418. Wrong fields in the results of accounts and payments.
 - [k440-views-listed-reset-links](k440-views-listed-reset-links.md): K440. After `recover reset-links`, every view listed all pairs of shards.
 - [k441-views-encoded-held-postings](k441-views-encoded-held-postings.md): K441. With many open holds, every backup stalled writes.
+- [k480-overdue-step-starts-again](k480-overdue-step-starts-again.md): K480. Each step of a payment among slow nodes ran twice.
+- [k481-first-payments-to-slow-cell](k481-first-payments-to-slow-cell.md): K481. The first payments to a slow cell were refused.
 
 ## The archive and history
 
@@ -466,6 +470,8 @@ Bugs:
 - [k445-reads-hid-a-slow-quorum](k445-reads-hid-a-slow-quorum.md): K445. Fast reads hid a slow quorum. *(superseded)*
 - [k450-lateness-is-no-overload](k450-lateness-is-no-overload.md): K450. Routers took lateness for an overload.
 - [k451-queued-large-writes-timed-out](k451-queued-large-writes-timed-out.md): K451. Queued large writes timed out.
+- [k511-short-timeout-ends-long-burst](k511-short-timeout-ends-long-burst.md): K511. A few calls with a shorter timeout ended the burst of others.
+- [k460-handshakes-after-a-stall](k460-handshakes-after-a-stall.md): K460. Abandoned TLS handshakes kept a node saturated.
 - [overload-on-300-machines](overload-on-300-machines.md): The peak as transfers, and overloads, on 300 machines.
 
 ## CPU time and latency
@@ -534,6 +540,7 @@ Bugs:
 - [k457-second-move-drops-a-copy](k457-second-move-drops-a-copy.md): K457. A second move deleted a copy that the first one's successor still lacked.
 - [k425-inquiries-overload](k425-inquiries-overload.md): K425. Inquiries keep a starved cluster overloaded.
 - [k449-admission-waited-for-silent-member](k449-admission-waited-for-silent-member.md): K449. Beside a paused member of the system shard, `node add` took 36 s.
+- [k512-settings-fail-on-cut-off-endpoint](k512-settings-fail-on-cut-off-endpoint.md): K512. `settings set` failed on an endpoint that was cut off.
 
 ## Security
 

@@ -6,7 +6,7 @@ The [README](../README.md#known-issues) has one row and one expected-failure tes
 
 **K319, suspected.** In the run of `016ca21` on 1,000 machines, one balance differed. It was probably a race in the benchmark, which is unproven. [Two more runs](k319-transfers-on-1000-machines.md) of that size ended without a verification of the balances.
 
-**K460.** On 1,000 one-core machines with every client connected to every node, dials saturated nodes. The cluster served about 139,000 operations/s, with failures. One machine cannot hold that many connections.
+In the first, every client was connected to every node, and operations failed at about 139,000 per second. One cause was [K460](k460-handshakes-after-a-stall.md), whose fix has not run at that size.
 
 **K437, in part.** On 300 machines, 0.4 to 0.9% of the operations [still fail](k437-copies-in-large-clusters.md#what-remains) in a slow onset under transfers, where 5% did. The probable cause is a cell whose strong nodes are mostly slow. The 127 failures after a pause of one node were not measured again.
 
@@ -37,6 +37,8 @@ The fix of each ends the case that was found. These cases are outside it, and ha
 | [K351](k351-tasks-on-slow-links.md) | A task times out on slow links | Below version 6, it needs a member that cannot build the file |
 | [K32](k32-balancers-dropped-serving-nodes.md) | Some gRPC calls fail | The small side of a partition has some shard's quorum, and so passes the health check |
 | [K444](k444-paused-node-kept-its-callers.md) | A paused node keeps its callers | They connect through nginx |
+| [K481](k481-first-payments-to-slow-cell.md) | The first payments to a slow cell are refused | Its delay is 1 s or more |
+| [K511](k511-short-timeout-ends-long-burst.md) | Calls with short timeouts are refused | The same Go client has queued a burst |
 
 ## Bugs without an entry of their own
 
@@ -51,4 +53,4 @@ The fix of each ends the case that was found. These cases are outside it, and ha
 These rows stay, since the promises were made.
 
 - K102 and K106 concern transfers from plain keys, which debit first. A destination can fail just after any probe, and hiding the debit needs the isolation that accounts have.
-- The entries of [K16](k16-reboot-beside-dead-voters.md#the-waits-that-are-necessary), [K17](k17-long-clock-jump.md), [K71](k71-update-starvation.md) and [K353](k353-drop-of-file-from-fast-clocks.md) each give two histories that a store cannot both serve.
+- The entries of [K16](k16-reboot-beside-dead-voters.md#the-waits-that-are-necessary), [K17](k17-long-clock-jump.md), [K71](k71-update-starvation.md), [K353](k353-drop-of-file-from-fast-clocks.md), [K357](k357-nearly-all-nodes-slow.md) and [K421](k421-slow-uplink.md) each show why no store can avoid what remains.
