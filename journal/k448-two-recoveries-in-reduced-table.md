@@ -24,7 +24,7 @@ For a dead zone at seven replicas it takes no vote, and gives the four survivors
 - In a table with an even total, in the seconds before the planner has broken the tie.
 - Several at once, in a table whose W is more than just over half.
 
-At seven replicas, two reboots at once beside a dead voter and a dead member without a vote now wait, also after SIGTERM.
+At seven replicas, two reboots at once beside two dead members waited too, also after SIGTERM: see [K465](k465-two-reboots-beside-two-dead-members.md).
 
 The guarantee holds once every node runs this release.
 

@@ -12,5 +12,10 @@ func init() {
 			original: "range Set(1) << len(t.Members)", replacement: "range Set(1)",
 			testPackage: "core/replica", testName: "TestDeadMemberGainsVotesOnlyIfQuorumsStay",
 		},
+		{
+			name: "planner_ignores_two_reboots", file: "core/planner/search.go",
+			original: "downCount >= limits.minoritySize", replacement: "downCount >= limits.minoritySize-1",
+			testPackage: "core/planner", testName: "TestTwoRebootsBesideTwoDeadMembersBlockNoShard",
+		},
 	}...)
 }

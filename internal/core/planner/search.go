@@ -20,7 +20,7 @@ const (
 	marginDeficit
 	// needsSlowVoter is 1 if no write quorum consists of fast members.
 	needsSlowVoter
-	// blocksReboot is 1 if a reboot would make the shard wait for the voters that are down.
+	// blocksReboot is the result of scoreReboots.
 	blocksReboot
 	downVotes
 	// probationPromotions ranks below the criteria that restore availability,
@@ -108,8 +108,9 @@ func (s *tableSearch) findRebootReadThreshold(table quorum.Table) int {
 	return 0
 }
 
-// isBlockedByReboot reports that some voter would not recover from a reboot without the voters that are down.
-func (s *tableSearch) isBlockedByReboot(table quorum.Table) bool {
+// scoreReboots returns 2 if one reboot would make the shard wait for the voters that are down. It returns 1
+// if two at once would, while several members are down and fewer than a full minority. Otherwise it returns 0.
+func (s *tableSearch) scoreReboots(table quorum.Table, limits policy) int {
 	var absent quorum.Set
 	absentVotes := 0
 	for index, entry := range table.Members {
@@ -119,16 +120,29 @@ func (s *tableSearch) isBlockedByReboot(table quorum.Table) bool {
 		}
 	}
 	if !s.weighted || absentVotes == 0 {
-		return false
+		return 0
 	}
 	voters := quorum.NewVoters(table)
+	isBlockedBy := func(first, second int) bool {
+		rebooted := quorum.Set(0).With(first).With(second)
+		return rebooted&absent == 0 && !voters.HasQuorum(quorum.Write, quorum.Replies{Accepted: ^absent, Recovering: rebooted, Silent: absent})
+	}
 	for index := range table.Members {
-		replies := quorum.Replies{Accepted: ^absent, Recovering: quorum.Set(0).With(index), Silent: absent}
-		if !absent.Has(index) && !voters.HasQuorum(quorum.Write, replies) {
-			return true
+		if isBlockedBy(index, index) {
+			return 2
 		}
 	}
-	return false
+	if downCount := bits.OnesCount32(uint32(absent)); downCount < 2 || downCount >= limits.minoritySize {
+		return 0
+	}
+	for first := range table.Members {
+		for second := range first {
+			if isBlockedBy(first, second) {
+				return 1
+			}
+		}
+	}
+	return 0
 }
 
 func (s *tableSearch) scoreTable(table quorum.Table, limits policy) score {
@@ -158,7 +172,7 @@ func (s *tableSearch) scoreTable(table quorum.Table, limits policy) score {
 	result[minorityReads] = countIf(table.ReadThreshold < computeMinReadThreshold(table, limits))
 	result[marginDeficit] = max(limits.failureMargin-margin, 0)
 	result[zoneViolation] = countIf(findCriticalZone(table, zones[:len(s.members)], s.zoneScope) >= 0)
-	result[blocksReboot] = countIf(s.isBlockedByReboot(table))
+	result[blocksReboot] = s.scoreReboots(table, limits)
 	result[needsSlowVoter] = countIf(fastVotes < table.WriteThreshold)
 	result[totalVotes], result[heaviestVotes] = table.SumVotes(), maxVotes
 	if s.weighted {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
 // At five replicas, the zone rule keeps the dead zone's votes, so a reboot must wait.
@@ -30,4 +31,44 @@ func TestRebootBesideDeadZoneBlocksNoShard(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Nodes 0, 3 and 6 share a zone, so the zone rule lets only one of them lose its vote.
+func TestTwoRebootsBesideTwoDeadMembersBlockNoShard(t *testing.T) {
+	for _, interval := range []time.Duration{0, 20 * time.Second} {
+		t.Run(fmt.Sprintf("deaths %v apart", interval), func(t *testing.T) {
+			t.Parallel()
+			s := startSimulation(t, buildNodes(0, 7, 3), placement.Settings{ReplicaCount: 7}, allMechanisms)
+			for index := range 2 {
+				s.Nodes[3*index].Paused = true
+				s.runFor(interval)
+			}
+			s.runFor(8 * time.Second)
+			s.expectAtMost("pairs of reboots that block the shard", 0, s.countBlockingRebootPairs)
+			s.runFor(time.Minute)
+			s.expectAtMost("vote changes", 2, getReweightCount)
+			for _, node := range s.Nodes {
+				node.Paused = false
+			}
+			s.runFor(6 * time.Minute)
+			s.expectIntendedState()
+		})
+	}
+}
+
+func (s *simulation) countBlockingRebootPairs(shard *modelShard) (count int) {
+	voters := quorum.NewVoters(shard.Table)
+	var running quorum.Set
+	for index, node := range voters.Nodes {
+		if s.isRunning(node) {
+			running = running.With(index)
+		}
+	}
+	for first := range voters.Nodes {
+		for second := range first {
+			rebooted := quorum.Set(0).With(first).With(second) & running
+			count += countIf(!voters.HasQuorum(quorum.Write, quorum.Replies{Accepted: running, Recovering: rebooted, Silent: ^running}))
+		}
+	}
+	return count
 }
