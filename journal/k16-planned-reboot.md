@@ -49,7 +49,7 @@ A second shutdown keeps the witnesses, and moves the position only if the replic
 
 [The exhaustive model](../internal/core/quorum/restart_model_test.go) now uses the real rules, with markers and trust: 1,604,370 states at 5 replicas, and no loss.
 
-The operator's word must also fence a record that an original writes after its disk was copied: see [K452](k452-reboot-does-not-fence.md).
+A record that an original writes after its disk was copied needs a shutdown intent: see [K452](k452-reboot-does-not-fence.md).
 
 ## Options that failed
 

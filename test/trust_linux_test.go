@@ -83,11 +83,11 @@ func TestPlannedRebootBesideDeadVoters(t *testing.T) {
 	markerPaths := c.listMarkerPaths()
 	requireNoError(t, c.KillNodes(dead...))
 	shutDown := func(data dataSet) {
-		c.writeData(data)
 		c.waitForMetric(rebooted, "wqkv_replicas_recovering 0")
 		for _, node := range dead {
 			c.waitForMetric(rebooted, fmt.Sprintf("wqkv_peer_health{peer=%q} 2", node.ID))
 		}
+		c.writeData(data)       // its flushes include the shutdown intents
 		time.Sleep(time.Second) // after the recovery timeout, the dead nodes differ from a witness that is merely late
 		requireNoError(t, c.SignalNodes(syscall.SIGTERM, rebooted))
 		c.waitUntil(func(context.Context) error {

@@ -4111,7 +4111,7 @@ type GrantTrustRequest struct {
 	// The node that was called sets these two when it passes the call on to each node. Callers leave them empty.
 	Node    string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
 	TrustId uint64 `protobuf:"fixed64,4,opt,name=trust_id,json=trustId,proto3" json:"trust_id,omitempty"`
-	// No disk image that was taken after a node's last shutdown will be started. The nodes then discard their shutdown records.
+	// No disk image that was taken after a node's last shutdown, and no original of a copied disk, will be started. The nodes then discard their shutdown records and intents.
 	NoImages      bool `protobuf:"varint,184,opt,name=no_images,json=noImages,proto3" json:"no_images,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4263,7 +4263,7 @@ type TrustDisksResponse struct {
 	Refusals []string `protobuf:"bytes,3,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// The shards that do not serve, and in which nodes are no write quorum.
 	WaitingShardCount uint32 `protobuf:"varint,4,opt,name=waiting_shard_count,json=waitingShardCount,proto3" json:"waiting_shard_count,omitempty"`
-	// The nodes with shutdown records. Their trust counts only together with that of the voters that the records name.
+	// The nodes with shutdown records or intents. Their trust counts only together with that of the voters that those name.
 	RecordedNodes []string `protobuf:"bytes,184,rep,name=recorded_nodes,json=recordedNodes,proto3" json:"recorded_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

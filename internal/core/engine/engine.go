@@ -59,6 +59,7 @@ type Engine struct {
 	shutdownBeganAt time.Duration
 	// shutdownBatch contains the shutdown records, or is 0.
 	shutdownBatch uint64
+	intentRound   intentRound
 	diskError     string
 	resourceLimit string
 	shardLimits   shardLimits
@@ -222,6 +223,7 @@ func (e *Engine) tick() {
 	now := e.now.Monotonic
 	e.observeHealth()
 	e.tickWitnesses()
+	e.updateShutdownIntents()
 	e.updateClock()
 	if isDue(&e.maintainAt, now, maintenanceInterval) {
 		e.updatePeerSet()

@@ -112,7 +112,13 @@ func TestShutdownWritesNoRecordUnlessRebootWouldWait(t *testing.T) {
 		"version 5":                 {protocol.Version5, func(c *cluster) { c.crash(4, 5); c.Advance(recoveryTimeout) }},
 		"one dead voter":            {protocol.Version6, func(c *cluster) { c.crash(5); c.Advance(recoveryTimeout) }},
 		"shutdown of whole cluster": {protocol.Version6, func(c *cluster) { c.shutDown(4, 5); c.Advance(recoveryTimeout / 2) }},
-		"unverified disk":           {protocol.Version6, func(c *cluster) { c.crash(4, 5); c.start(3); c.Advance(2 * recoveryTimeout) }},
+		"unverified disk with an intent": {protocol.Version6, func(c *cluster) {
+			c.crash(4, 5)
+			c.Advance(recoveryTimeout)
+			c.start(3)
+			c.Advance(2 * recoveryTimeout)
+		}},
+		"unverified disk": {protocol.Version6, func(c *cluster) { c.crash(4, 5); c.start(3); c.Advance(2 * recoveryTimeout) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startClusterAtVersion(t, testCase.version)
@@ -195,7 +201,7 @@ func TestOneWitnessSufficesForFlushMarkerOrTrust(t *testing.T) {
 	t.Parallel()
 	for name, startNode3 := range map[string]func(*cluster){
 		"flush marker": func(c *cluster) { c.restartProcess(3) },
-		"trust":        func(c *cluster) { c.start(1, 3); c.trustDisks(1, 3, 4) },
+		"trust":        func(c *cluster) { c.start(3); c.trustDisks(1, 3, 4) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, _ := shutDownBesideDeadVoters(t)

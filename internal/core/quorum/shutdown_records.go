@@ -12,6 +12,8 @@ type ShutdownRecords struct {
 	Witnesses [2 * MaxMembers]Set
 	// Valid has the members whose witnesses are all members, and whose record precedes no recovery entry of another lineage.
 	Valid Set
+	// Intents has the other members whose trusted disk may be the copy of one with a record. Witnesses then has those of the intent.
+	Intents Set
 }
 
 // SelectWitnesses returns the witnesses that the member at selfIndex should record at its shutdown, while the absent members are down.
@@ -62,20 +64,13 @@ func (r *ShutdownRecords) findAccompanied(others Set) (accompanied Set) {
 	return accompanied
 }
 
-// applyShutdownRecords returns the members that count under rule E. It also removes the verification and the trust of
+// applyShutdownRecords returns the members that count under rule E. It also removes the verification of
 // each recorded member whose reply a later quorum under rule E could miss.
 func (t *indexedTable) applyShutdownRecords(replies *Replies) (counted Set) {
-	records := replies.Records
-	if records == nil {
-		records = &ShutdownRecords{}
-	}
+	records := replies.getRecords()
 	intact := replies.Accepted &^ replies.Lost &^ replies.Waiting
-	unrecorded := intact &^ replies.Recorded
-	current := unrecorded &^ (replies.Recovering &^ replies.Verified)
+	current := intact &^ replies.Recorded &^ (replies.Recovering &^ replies.Verified)
 	replies.Verified &^= replies.Recorded &^ records.findAccompanied(current)
-
-	trusted := intact & replies.Trusted
-	replies.Trusted &^= replies.Recorded &^ records.findAccompanied(trusted&unrecorded) &^ t.findWitnessed(records, trusted, trusted)
 
 	// A witness may itself rely on a record, so the result is the largest set that contains the witnesses of its members.
 	witnessed := intact & replies.Recorded & records.Valid
@@ -84,4 +79,19 @@ func (t *indexedTable) applyShutdownRecords(replies *Replies) (counted Set) {
 		witnessed = t.findWitnessed(records, witnessed, current|witnessed)
 	}
 	return current | witnessed
+}
+
+// limitTrust removes the trust of each member with a record or an intent whose reply a later quorum under rule E could miss.
+func (t *indexedTable) limitTrust(replies *Replies) {
+	records := replies.getRecords()
+	limited := replies.Recorded | records.Intents
+	trusted := replies.Accepted &^ replies.Lost &^ replies.Waiting & replies.Trusted
+	replies.Trusted &^= limited &^ records.findAccompanied(trusted&^limited) &^ t.findWitnessed(records, trusted, trusted)
+}
+
+func (r *Replies) getRecords() *ShutdownRecords {
+	if r.Records == nil {
+		return &ShutdownRecords{}
+	}
+	return r.Records
 }

@@ -64,7 +64,7 @@ type Replies struct {
 	HasIntersectingRecoveries bool
 	// Trusted members replied from the incarnation that received the same trust command as the coordinator.
 	Trusted Set
-	// Recorded members have a shutdown record. Records is nil if the coordinator knows none of those.
+	// Recorded members have a shutdown record. Records is nil if the coordinator knows no record or intent.
 	Recorded Set
 	Records  *ShutdownRecords
 }
@@ -194,6 +194,9 @@ func (t *indexedTable) hasQuorum(kind Kind, replies Replies) bool {
 	}
 	if replies.Recorded != 0 && t.sumVotes(t.applyShutdownRecords(&replies)) >= threshold {
 		return true
+	}
+	if replies.Trusted != 0 {
+		t.limitTrust(&replies)
 	}
 	counted := replies.Accepted &^ replies.Lost &^ replies.Waiting
 	// The operator's word covers only the members that received it, so they must intersect every write quorum by themselves.

@@ -86,8 +86,12 @@ func (m *membership) findPeer(node quorum.NodeID) *peer {
 func (r *Replica) completeReplies(replies *quorum.Replies, getBootID func(*peer) uint64) {
 	replies.HasScopedTrust = r.env.ProtocolVersion >= protocol.Version5
 	replies.HasIntersectingRecoveries = r.env.ProtocolVersion >= protocol.Version6
+	replies.Records = nil
 	if replies.Recorded != 0 {
 		r.addShutdownRecords(replies, getBootID)
+	}
+	if replies.Trusted != 0 {
+		r.addShutdownIntents(replies)
 	}
 }
 

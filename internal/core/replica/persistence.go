@@ -22,6 +22,8 @@ const (
 	incarnationsRecord
 	// shutdownRecord, from protocol version 6 on, is repeated after each base record until it is discarded.
 	shutdownRecord recordKind = 184
+	// shutdownIntentRecord is repeated in the same way.
+	shutdownIntentRecord recordKind = 185
 )
 
 type hardState struct {
@@ -83,6 +85,7 @@ type persistence struct {
 	// shutdown has no witnesses unless the replica has a shutdown record. shutdownDiscardBatch discards the last one.
 	shutdown             shutdown
 	shutdownDiscardBatch uint64
+	intent               shutdownIntent
 }
 
 func (r *Replica) beginRecord(kind recordKind) []byte {
@@ -118,6 +121,9 @@ func (r *Replica) saveBase(base Base, checkpointID uint64) {
 	}
 	if len(r.disk.shutdown.witnesses) > 0 {
 		r.saveShutdown()
+	}
+	if r.HasShutdownIntent() {
+		r.saveShutdownIntent()
 	}
 	r.disk.baseBatch, r.disk.savedIndex = r.env.OpenBatch, base.Position.Index
 	r.saveEntries()

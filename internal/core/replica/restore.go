@@ -21,6 +21,7 @@ type Image struct {
 	// oldCommitIndex is commitIndex at the last ApplyOldEntries.
 	oldCommitIndex uint64
 	shutdown       shutdown
+	intent         shutdownIntent
 }
 
 // ReplayRecords applies the records of one batch to images. Records that precede
@@ -53,6 +54,11 @@ func ReplayRecords(images map[quorum.ShardID]*Image, sequence uint64, reader *co
 			if image != nil {
 				image.shutdown = decoded
 			}
+		case shutdownIntentRecord:
+			witnesses := readWitnesses(reader)
+			if image != nil {
+				image.intent.witnesses = witnesses
+			}
 		default:
 			reader.Fail()
 		}
@@ -79,7 +85,7 @@ func (i *Image) replayEntries(after, commitIndex uint64, entries []byte) bool {
 // only the term and the tombstone remain. It uses no node until Attach, so calls for different shards may run in parallel.
 func (i *Image) Restore(application Application, shard quorum.ShardID, hasCheckpoint bool) *Replica {
 	r := &Replica{env: &Env{}, application: application, shard: shard, log: Log{shard: shard}, state: i.state}
-	r.disk.shutdown = i.shutdown
+	r.disk.shutdown, r.disk.intent = i.shutdown, i.intent
 	if !hasCheckpoint {
 		r.state.Lost = true
 		r.loadBase(Base{})

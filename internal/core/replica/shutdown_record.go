@@ -24,19 +24,26 @@ type shutdown struct {
 }
 
 func (s *shutdown) appendTo(dst []byte) []byte {
-	dst = binary.AppendUvarint(s.position.appendTo(dst), uint64(len(s.witnesses)))
-	for _, witness := range s.witnesses {
+	return appendWitnesses(s.position.appendTo(dst), s.witnesses)
+}
+
+func readShutdown(reader *codec.Reader) shutdown {
+	return shutdown{position: readPosition(reader), witnesses: readWitnesses(reader)}
+}
+
+func appendWitnesses(dst []byte, witnesses []quorum.NodeID) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(witnesses)))
+	for _, witness := range witnesses {
 		dst = codec.AppendUint64(dst, uint64(witness))
 	}
 	return dst
 }
 
-func readShutdown(reader *codec.Reader) shutdown {
-	decoded := shutdown{position: readPosition(reader)}
+func readWitnesses(reader *codec.Reader) (witnesses []quorum.NodeID) {
 	for range reader.Count(2 * quorum.MaxMembers) {
-		decoded.witnesses = append(decoded.witnesses, quorum.NodeID(reader.Uint64()))
+		witnesses = append(witnesses, quorum.NodeID(reader.Uint64()))
 	}
-	return decoded
+	return witnesses
 }
 
 // reportedShutdown is the record on the disk of one incarnation.
@@ -53,7 +60,7 @@ func (r *Replica) HasShutdownRecord() bool {
 // RecordShutdown halts the replica and adds a shutdown record to the open batch, if a reboot would
 // make the shard wait for the members for which isAbsent holds. It reports whether it did so.
 func (r *Replica) RecordShutdown(isAbsent func(quorum.NodeID) bool) bool {
-	if r.env.ProtocolVersion < protocol.Version6 || r.env.RecoveryTimeout == 0 || r.env.DiskFailed || r.IsHalted() || !r.HasData() {
+	if !r.canRecordShutdown() {
 		return false
 	}
 	witnesses := r.selectWitnesses(isAbsent)
@@ -68,8 +75,12 @@ func (r *Replica) RecordShutdown(isAbsent func(quorum.NodeID) bool) bool {
 	return true
 }
 
-// selectWitnesses returns none unless the disk is known to be current, or its earlier record is still valid.
-func (r *Replica) selectWitnesses(isAbsent func(quorum.NodeID) bool) (witnesses []quorum.NodeID) {
+func (r *Replica) canRecordShutdown() bool {
+	return r.env.ProtocolVersion >= protocol.Version6 && r.env.RecoveryTimeout != 0 && !r.env.DiskFailed && !r.IsHalted() && r.HasData()
+}
+
+// selectWitnesses returns none unless the disk is known to be current and has a shutdown intent, or its earlier record is still valid.
+func (r *Replica) selectWitnesses(isAbsent func(quorum.NodeID) bool) []quorum.NodeID {
 	flags := r.getFlags()
 	switch {
 	case flags&quorum.Lost != 0 || r.members.selfIndex < 0:
@@ -83,12 +94,16 @@ func (r *Replica) selectWitnesses(isAbsent func(quorum.NodeID) bool) (witnesses 
 	case flags&(quorum.Recovering|quorum.Verified) == quorum.Recovering:
 		return nil
 	}
-	var absent quorum.Set
-	for index, node := range r.members.voters.Nodes {
-		if node != r.env.Self && isAbsent(node) {
-			absent = absent.With(index)
-		}
+	witnesses := r.selectNewWitnesses(isAbsent)
+	if !r.disk.intent.permitsRecord(witnesses) {
+		return nil
 	}
+	return witnesses
+}
+
+// selectNewWitnesses returns the running voters if a reboot would make the shard wait for the members for which isAbsent holds.
+func (r *Replica) selectNewWitnesses(isAbsent func(quorum.NodeID) bool) (witnesses []quorum.NodeID) {
+	absent := r.members.collectNodes(func(node quorum.NodeID) bool { return node != r.env.Self && isAbsent(node) })
 	selected := r.members.voters.SelectWitnesses(r.members.selfIndex, absent)
 	for index, node := range r.members.voters.Nodes {
 		if selected.Has(index) {
@@ -154,19 +169,31 @@ func (r *Replica) addShutdownRecords(replies *quorum.Replies, getBootID func(*pe
 		} else if reported == nil || reported.bootID != getBootID(member) {
 			continue
 		}
-		for witnessIndex, node := range r.members.voters.Nodes {
-			if slices.Contains(reported.witnesses, node) {
-				records.Witnesses[index] = records.Witnesses[index].With(witnessIndex)
-			}
-		}
-		hasRemovedWitness := slices.ContainsFunc(reported.witnesses, func(node quorum.NodeID) bool { return r.members.findIndex(node) < 0 })
-		if hasRemovedWitness {
-			// A quorum with the remaining witnesses need not meet one that was accompanied by the removed witness.
-			records.Witnesses[index] = 0
-		} else if !r.isShutdownSuperseded(member.node, reported) {
+		witnesses, areMembers := r.members.findWitnesses(reported.witnesses)
+		records.Witnesses[index] = witnesses
+		if areMembers && !r.isShutdownSuperseded(member.node, reported) {
 			records.Valid = records.Valid.With(index)
 		}
 	}
+}
+
+// findWitnesses returns the empty set if one of nodes is no longer a member: a quorum with
+// the remaining witnesses need not meet one that was accompanied by the removed witness.
+func (m *membership) findWitnesses(nodes []quorum.NodeID) (witnesses quorum.Set, areMembers bool) {
+	if slices.ContainsFunc(nodes, func(node quorum.NodeID) bool { return m.findIndex(node) < 0 }) {
+		return 0, false
+	}
+	return m.collectNodes(func(node quorum.NodeID) bool { return slices.Contains(nodes, node) }), true
+}
+
+// collectNodes returns the members for which isSelected holds.
+func (m *membership) collectNodes(isSelected func(quorum.NodeID) bool) (selected quorum.Set) {
+	for index, node := range m.voters.Nodes {
+		if isSelected(node) {
+			selected = selected.With(index)
+		}
+	}
+	return selected
 }
 
 func getVoteBootID(member *peer) uint64 { return member.voteBootID }

@@ -112,7 +112,7 @@ func (r *Replica) ListAwaitedVoters(kind quorum.Kind) (awaited []quorum.NodeID) 
 	}
 	r.completeReplies(&replies, getLastBootID)
 	isBlocked := !r.members.voters.HasQuorum(kind, replies) || r.awaitsCommittedEntry()
-	replies.Trusted, replies.Recorded = replies.Accepted, 0
+	replies.Trusted, replies.Recorded, replies.Records = replies.Accepted, 0, nil
 	if isBlocked && r.members.voters.HasQuorum(kind, replies) {
 		return awaited
 	}

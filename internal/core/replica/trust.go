@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"bunting.example/wqkv/internal/base/codec"
 	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/quorum"
 )
@@ -25,11 +26,17 @@ type trust struct {
 	// incarnations are those in the log when the command arrived. The command says nothing about a process that is named later.
 	incarnations incarnationList
 	// members have shown the same id, each once. The bootID of one that has only sent a query is zero.
-	members []incarnation
+	members []trustedMember
+}
+
+type trustedMember struct {
+	incarnation
+	// intentWitnesses is the member's GetIntentWitnesses when it received the command.
+	intentWitnesses []quorum.NodeID
 }
 
 // findMember returns nil unless node has shown the ID.
-func (t *trust) findMember(node quorum.NodeID) *incarnation {
+func (t *trust) findMember(node quorum.NodeID) *trustedMember {
 	for index := range t.members {
 		if t.members[index].node == node {
 			return &t.members[index]
@@ -38,15 +45,15 @@ func (t *trust) findMember(node quorum.NodeID) *incarnation {
 	return nil
 }
 
-func (t *trust) findOrAddMember(node quorum.NodeID) *incarnation {
+func (t *trust) findOrAddMember(node quorum.NodeID) *trustedMember {
 	if t.findMember(node) == nil {
-		t.members = append(t.members, incarnation{node: node})
+		t.members = append(t.members, trustedMember{incarnation: incarnation{node: node}})
 	}
 	return t.findMember(node)
 }
 
 func (t *trust) forgetMember(node quorum.NodeID) {
-	t.members = slices.DeleteFunc(t.members, func(member incarnation) bool { return member.node == node })
+	t.members = slices.DeleteFunc(t.members, func(member trustedMember) bool { return member.node == node })
 }
 
 // Trust takes an operator's word that the disks of all nodes that receive id are current.
@@ -55,7 +62,7 @@ func (r *Replica) Trust(id TrustID) {
 		return
 	}
 	r.recovery.trust = trust{id: id, receivedAt: r.env.Now, incarnations: slices.Clone(r.incarnations)}
-	*r.recovery.trust.findOrAddMember(r.env.Self) = incarnation{r.env.Self, r.recovery.bootID, r.env.LineageID}
+	*r.recovery.trust.findOrAddMember(r.env.Self) = trustedMember{incarnation{r.env.Self, r.recovery.bootID, r.env.LineageID}, r.GetIntentWitnesses()}
 	r.OverruleCommitReports()
 }
 
@@ -65,12 +72,21 @@ func (r *Replica) answerTrustQuery(from quorum.NodeID, id TrustID) {
 		return
 	}
 	r.recovery.trust.findOrAddMember(from)
-	r.send(from, Message{Kind: TrustReply, RPCID: uint64(id), BootID: r.recovery.bootID, LineageID: r.env.LineageID})
+	reply := Message{Kind: TrustReply, RPCID: uint64(id), BootID: r.recovery.bootID, LineageID: r.env.LineageID}
+	if witnesses := r.recovery.trust.findOrAddMember(r.env.Self).intentWitnesses; len(witnesses) > 0 {
+		reply.Payload = appendWitnesses(nil, witnesses)
+	}
+	r.send(from, reply)
 }
 
 func (r *Replica) handleTrustReply(from quorum.NodeID, reply *Message) {
-	if TrustID(reply.RPCID) == r.recovery.trust.id {
-		*r.recovery.trust.findOrAddMember(from) = incarnation{from, reply.BootID, reply.LineageID}
+	member := trustedMember{incarnation: incarnation{from, reply.BootID, reply.LineageID}}
+	reader := codec.NewReader(reply.Payload)
+	if len(reply.Payload) > 0 {
+		member.intentWitnesses = readWitnesses(&reader)
+	}
+	if TrustID(reply.RPCID) == r.recovery.trust.id && reader.Finish() == nil {
+		*r.recovery.trust.findOrAddMember(from) = member
 	}
 }
 

@@ -47,6 +47,10 @@ func (s *Shard) AcceptMissingData()                         { s.replica.AcceptMi
 func (s *Shard) HandOverTo(target quorum.NodeID) error      { return s.replica.HandOverTo(target) }
 func (s *Shard) Halt(reason string)                         { s.replica.Halt(reason) }
 func (s *Shard) DiscardShutdownRecord()                     { s.replica.DiscardShutdownRecord() }
+func (s *Shard) DiscardShutdownIntent()                     { s.replica.DiscardShutdownIntent() }
+func (s *Shard) UpdateShutdownIntent(isAbsent, isAnswering func(quorum.NodeID) bool, flushedBatch uint64) bool {
+	return s.replica.UpdateShutdownIntent(isAbsent, isAnswering, flushedBatch)
+}
 func (s *Shard) RecordShutdown(isAbsent func(quorum.NodeID) bool) bool {
 	return s.replica.RecordShutdown(isAbsent)
 }
@@ -60,28 +64,30 @@ func (s *Shard) NoteBacklogRead(id uint64, entries []byte) { s.replica.NoteBackl
 
 // Queries.
 
-func (s *Shard) GetShard() quorum.ShardID        { return s.replica.GetShard() }
-func (s *Shard) GetLeader() quorum.NodeID        { return s.replica.GetLeader() }
-func (s *Shard) GetAppliedIndex() uint64         { return s.replica.GetLog().GetAppliedIndex() }
-func (s *Shard) GetPolicy() *shardpolicy.Policy  { return s.replica.GetPolicy() }
-func (s *Shard) ListMembers() []quorum.NodeID    { return s.replica.ListMembers() }
-func (s *Shard) CanChangeTable() bool            { return s.replica.CanChangeTable() }
-func (s *Shard) LacksFastQuorum() bool           { return s.replica.LacksFastQuorum() }
-func (s *Shard) HasData() bool                   { return s.replica.HasData() }
-func (s *Shard) HasCapacity() bool               { return s.replica.GetPolicy().HasCapacity }
-func (s *Shard) HasCommittedInTerm() bool        { return s.replica.HasCommittedInTerm() }
-func (s *Shard) HasDeferredReplies() bool        { return s.replica.HasDeferredReplies() }
-func (s *Shard) HasRequestedChange() bool        { return s.replica.HasRequestedChange() }
-func (s *Shard) HasShutdownRecord() bool         { return s.replica.HasShutdownRecord() }
-func (s *Shard) HasSuccessor() bool              { return s.replica.HasSuccessor() }
-func (s *Shard) IsAwaitingData() bool            { return s.replica.IsAwaitingData() }
-func (s *Shard) IsChanging() bool                { return s.replica.IsChanging() }
-func (s *Shard) IsHalted() bool                  { return s.replica.IsHalted() }
-func (s *Shard) IsLeader() bool                  { return s.replica.IsLeader() }
-func (s *Shard) IsLoading() bool                 { return s.replica.IsLoading() }
-func (s *Shard) IsReady(node quorum.NodeID) bool { return s.replica.IsReady(node) }
-func (s *Shard) IsRecovering() bool              { return s.replica.IsRecovering() }
-func (s *Shard) WasHandedOver() bool             { return s.replica.WasHandedOver() }
+func (s *Shard) GetShard() quorum.ShardID            { return s.replica.GetShard() }
+func (s *Shard) GetLeader() quorum.NodeID            { return s.replica.GetLeader() }
+func (s *Shard) GetAppliedIndex() uint64             { return s.replica.GetLog().GetAppliedIndex() }
+func (s *Shard) GetPolicy() *shardpolicy.Policy      { return s.replica.GetPolicy() }
+func (s *Shard) ListMembers() []quorum.NodeID        { return s.replica.ListMembers() }
+func (s *Shard) CanChangeTable() bool                { return s.replica.CanChangeTable() }
+func (s *Shard) LacksFastQuorum() bool               { return s.replica.LacksFastQuorum() }
+func (s *Shard) HasData() bool                       { return s.replica.HasData() }
+func (s *Shard) HasCapacity() bool                   { return s.replica.GetPolicy().HasCapacity }
+func (s *Shard) HasCommittedInTerm() bool            { return s.replica.HasCommittedInTerm() }
+func (s *Shard) HasDeferredReplies() bool            { return s.replica.HasDeferredReplies() }
+func (s *Shard) HasRequestedChange() bool            { return s.replica.HasRequestedChange() }
+func (s *Shard) HasShutdownIntent() bool             { return s.replica.HasShutdownIntent() }
+func (s *Shard) GetIntentWitnesses() []quorum.NodeID { return s.replica.GetIntentWitnesses() }
+func (s *Shard) HasShutdownRecord() bool             { return s.replica.HasShutdownRecord() }
+func (s *Shard) HasSuccessor() bool                  { return s.replica.HasSuccessor() }
+func (s *Shard) IsAwaitingData() bool                { return s.replica.IsAwaitingData() }
+func (s *Shard) IsChanging() bool                    { return s.replica.IsChanging() }
+func (s *Shard) IsHalted() bool                      { return s.replica.IsHalted() }
+func (s *Shard) IsLeader() bool                      { return s.replica.IsLeader() }
+func (s *Shard) IsLoading() bool                     { return s.replica.IsLoading() }
+func (s *Shard) IsReady(node quorum.NodeID) bool     { return s.replica.IsReady(node) }
+func (s *Shard) IsRecovering() bool                  { return s.replica.IsRecovering() }
+func (s *Shard) WasHandedOver() bool                 { return s.replica.WasHandedOver() }
 func (s *Shard) GetTable() (table quorum.Table, manual bool, age time.Duration) {
 	return s.replica.GetTable()
 }

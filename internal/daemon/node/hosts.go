@@ -159,7 +159,8 @@ func (n *Node) fenceHosts(isRebootConfirmed bool) (refusal error) {
 }
 
 // TrustDisk declares that the disks of the nodes that receive id were not rolled back.
-// hasNoImages declares that no image of this disk from after its last shutdown will be started. Without that, the shutdown records stay.
+// hasNoImages declares that no image of this disk from after its last shutdown, and no original of it, will be started.
+// Without that, the shutdown records and intents stay.
 func (n *Node) TrustDisk(ctx context.Context, id replica.TrustID, fencing Fencing, hasNoImages bool) (keepsShutdownRecords bool, err error) {
 	isVerified, err := queryLoop(ctx, n, func(e *engine.Engine) (bool, error) { return e.IsDiskVerified(), nodedeadline.CheckDeadline(ctx) })
 	if err != nil {
@@ -178,6 +179,6 @@ func (n *Node) TrustDisk(ctx context.Context, id replica.TrustID, fencing Fencin
 			e.DiscardShutdownRecords()
 		}
 		e.TrustDisk(id)
-		return !hasNoImages && e.CountShutdownRecords() > 0, nil
+		return !hasNoImages && e.HasLimitedTrust(), nil
 	})
 }

@@ -30,9 +30,6 @@ func (s *server) TrustDisks(ctx context.Context, request *connect.Request[wqkvv1
 	return s.trustAllDisks(ctx, &wqkvv1.GrantTrustRequest{FencedNodes: request.Msg.FencedNodes, Rebooted: request.Msg.Rebooted})
 }
 
-// discardOriginalAdvice completes the fencing: a reboot removes the original's flush marker, but its SIGTERM can leave a shutdown record.
-const discardOriginalAdvice = "never start an original's data directory again, since its shutdown record survives a reboot"
-
 // GrantTrust is a method of its own, since a node of the previous release must not act on any part of it.
 func (s *server) GrantTrust(ctx context.Context, request *connect.Request[wqkvv1.GrantTrustRequest]) (*connect.Response[wqkvv1.TrustDisksResponse], error) {
 	ctx, cancel, err := nodedeadline.ApplyDeadline(ctx, request, s.node.BootID())
@@ -58,9 +55,9 @@ func (s *server) GrantTrust(ctx context.Context, request *connect.Request[wqkvv1
 	keepsShutdownRecords, err := s.node.TrustDisk(ctx, replica.TrustID(message.TrustId), fencing, message.NoImages)
 	switch {
 	case errors.Is(err, node.ErrUnfencedHost):
-		return nil, newError(connect.CodeFailedPrecondition, "%w; reboot or power off the earlier machine of this and every other cloned or moved node, then pass --fenced %s; %s", err, s.config.Name, discardOriginalAdvice)
+		return nil, newError(connect.CodeFailedPrecondition, "%w; reboot or power off the earlier machine of this and every other cloned or moved node, then pass --fenced %s", err, s.config.Name)
 	case errors.Is(err, node.ErrUnconfirmedReboot):
-		return nil, newError(connect.CodeFailedPrecondition, "%w; power off the original of every cloned or moved node in the cluster, also of one that is down, then pass --rebooted; %s", err, discardOriginalAdvice)
+		return nil, newError(connect.CodeFailedPrecondition, "%w; power off the original of every cloned or moved node in the cluster, also of one that is down, then pass --rebooted", err)
 	case err != nil:
 		return nil, connect.NewError(connect.CodeUnknown, err)
 	}

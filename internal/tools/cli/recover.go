@@ -47,12 +47,10 @@ A node refuses while an earlier machine could return with an old disk that it ta
 node cannot tell its machine from an identical clone: power off the original of every cloned or moved node in
 the cluster, also of one that is down or healthy, then pass --rebooted.
 For a node that has moved, reboot or power off the earlier machine, then name the node in --fenced.
-Never start an original's data directory again: delete it, or disable its service before the reboot. Its
-shutdown record survives the reboot, and would let it serve without the writes of the trusted nodes.
 
-A node that was shut down beside dead nodes counts only together with the nodes that were running then, because
-an image of its disk could later serve with those. If they cannot return, delete every image and snapshot that
-was taken since that shutdown, then pass --no-images.`,
+A node that stopped beside dead nodes counts only together with the nodes that were running then, because an
+image of its disk, or the original of a copied one, could later serve with those. If they cannot return, delete
+that original and every image and snapshot that was taken since the node stopped, then pass --no-images.`,
 		Example: `  wqkv recover trust-disks --rebooted
   wqkv recover trust-disks --rebooted --fenced n1`,
 		Args: cobra.NoArgs,
@@ -60,7 +58,7 @@ was taken since that shutdown, then pass --no-images.`,
 	flags := addClientFlags(command)
 	fencedNodes := command.Flags().StringSlice("fenced", nil, "`nodes` whose earlier machines were rebooted or powered off")
 	isRebooted := command.Flags().Bool("rebooted", false, "declare that no machine of the cluster is a clone whose original is still on")
-	hasNoImages := command.Flags().Bool("no-images", false, "declare that no disk image taken since a node's last shutdown will be started")
+	hasNoImages := command.Flags().Bool("no-images", false, "declare that no disk image taken since a node stopped, and no original of a copied disk, will be started")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		request := &wqkvv1.GrantTrustRequest{FencedNodes: *fencedNodes, Rebooted: *isRebooted, NoImages: *hasNoImages}
 		response, err := sendDeclaration(command.Context(), flags, wqkvv1connect.AdminClient.GrantTrust, request)
@@ -76,7 +74,7 @@ was taken since that shutdown, then pass --no-images.`,
 			}
 			recorded := response.GetRecordedNodes()
 			if len(recorded) > 0 {
-				fmt.Fprintf(output, "%s shut down beside dead nodes. Shards keep waiting if they lack the nodes that were running then: start those, or see --no-images.\n",
+				fmt.Fprintf(output, "%s stopped beside dead nodes. Shards keep waiting if they lack the nodes that were running then: start those, or see --no-images.\n",
 					escapeText(strings.Join(recorded, ", ")))
 			}
 			if count := response.GetWaitingShardCount(); count > 0 {
