@@ -153,6 +153,7 @@ Bugs:
 - [k448-two-recoveries-in-reduced-table](k448-two-recoveries-in-reduced-table.md): K448, K357. An old disk and a replaced process hid a write in a reduced table.
 - [k463-reboot-beside-dead-zone-of-seven](k463-reboot-beside-dead-zone-of-seven.md): K463. A crash beside a dead zone stopped shards of seven replicas.
 - [k464-join-changed-rule-c](k464-join-changed-rule-c.md): K464. A join by one entry changed rule C, and could hide a write.
+- [k465-two-reboots-beside-two-dead-members](k465-two-reboots-beside-two-dead-members.md): K465. Two reboots beside two dead members stopped shards of seven replicas.
 
 ## Storage and the state machine
 

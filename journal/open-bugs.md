@@ -46,6 +46,7 @@ The fix of each ends the case that was found. These cases are outside it, and ha
 |---|---|
 | K345, a node that is mostly down is never rebuilt | Fixed by [mostly-down nodes](mostly-down-nodes.md) |
 | K375, false statements of the status | Fixed by [the status in an incident](status-in-an-incident.md), as far as that entry lists them |
+| K530, a trusted copy loses writes | What remains of [K452](k452-reboot-does-not-fence.md). It has a row and a test |
 | K348, after [its fix](k348-hot-shard-on-small-disks.md) | Its script failed in one of four runs on a heavily loaded host: all shards refused writes for 1 s, where they had for over 30 s. The cause was not traced, and the row stays |
 
 ## Promises that no design can keep
