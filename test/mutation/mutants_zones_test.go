@@ -7,5 +7,10 @@ func init() {
 			original: "return zoneScopeAll", replacement: "return zoneScopeSpread",
 			testPackage: "core/planner", testName: "TestOnlyMemberOfThirdZoneDoesNotLeave",
 		},
+		{
+			name: "search_leaves_ready_member_without_vote", file: "core/planner/search.go",
+			original: " || s.hasUnusedVoter(best))", replacement: ")",
+			testPackage: "core/planner", testName: "TestJoinerGainsVoteInLeaderZoneWithHalfTheMembers",
+		},
 	}...)
 }

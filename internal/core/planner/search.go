@@ -69,7 +69,7 @@ const rescaledDownVotes, rescaledRunningVotes = 2, 3
 type tableSearch struct {
 	settings placement.Settings
 	members  []member
-	// weighted is false if votes must be equal regardless of health.
+	// weighted is false if votes ignore health, and are equal unless the zone rule needs an extra one.
 	weighted  bool
 	zoneScope zoneScope
 }
@@ -187,11 +187,19 @@ func (s *tableSearch) scoreTable(table quorum.Table, limits policy) score {
 // only they gain votes. It returns false if there is none.
 func (s *tableSearch) findBestTable() (best quorum.Table, bestScore score, found bool) {
 	heavyOrder := s.listHeavyOrder()
-	best, bestScore, found = s.searchTables(heavyOrder)
-	// If the designated leader's zone has half the members, the zone rule needs the extra vote in another zone.
-	for count := 1; count < len(heavyOrder) && found && bestScore[zoneViolation] > 0; count++ {
-		table, tableScore, isFeasible := s.searchTables(slices.Concat(heavyOrder[count:], heavyOrder[:count]))
-		if isFeasible && tableScore.isBetterThan(&bestScore, zoneViolation) {
+	shapes := s.listShapes()
+	if !s.weighted {
+		best, bestScore, found = s.searchTables(heavyOrder, shapes[:1])
+	}
+	// While a zone with half the members is down, only the current extra vote makes a table feasible.
+	if s.weighted || !found && countMembers(s.members, func(m *member) bool { return m.votes > 1 }) > 0 {
+		best, bestScore, found = s.searchTables(heavyOrder, shapes)
+	}
+	// If a zone has half the members, the zone rule needs an extra vote in another zone, even if s.weighted is false.
+	for count := countIf(s.weighted); count < len(heavyOrder) && found && (bestScore[zoneViolation] > 0 || s.hasUnusedVoter(best)); count++ {
+		table, tableScore, isFeasible := s.searchTables(slices.Concat(heavyOrder[count:], heavyOrder[:count]), shapes)
+		addsVoter := tableScore[healthyNonVoters] < bestScore[healthyNonVoters] && tableScore.isBetterThan(&bestScore, healthyNonVoters)
+		if isFeasible && (addsVoter || tableScore.isBetterThan(&bestScore, zoneViolation)) {
 			best, bestScore = table, tableScore
 		}
 	}
@@ -218,19 +226,33 @@ func (s *tableSearch) findRescaledTable(current quorum.Table) (table quorum.Tabl
 	return table, s.scoreTable(table, limits), found
 }
 
-// searchTables is findBestTable for one order in which members receive extra votes.
-func (s *tableSearch) searchTables(heavyOrder []int) (best quorum.Table, bestScore score, found bool) {
+// hasUnusedVoter reports that table has fewer voters than the replica count, and no vote for a healthy, ready member.
+// Such a table can keep the zone rule at the expense of that member.
+func (s *tableSearch) hasUnusedVoter(table quorum.Table) bool {
+	voterCount, unusedCount := 0, 0
+	for index, entry := range table.Members {
+		m := &s.members[index]
+		voterCount += countIf(entry.Votes > 0)
+		unusedCount += countIf(entry.Votes == 0 && m.ready && m.class == classHealthy)
+	}
+	return unusedCount > 0 && voterCount < s.settings.ReplicaCount
+}
+
+// listShapes starts with the shape of equal votes.
+func (s *tableSearch) listShapes() []voteShape {
+	switch {
+	case s.settings.MinWriteCopies != 0 || s.settings.FailureMargin != 0:
+		return voteShapes
+	case s.weighted && countMembers(s.members, func(m *member) bool { return m.class == classDown }) > 1:
+		return slices.Concat(voteShapes[:2], rebootShapes)
+	}
+	return voteShapes[:2]
+}
+
+// searchTables is findBestTable for the given shapes, and one order in which members receive extra votes.
+func (s *tableSearch) searchTables(heavyOrder []int, shapes []voteShape) (best quorum.Table, bestScore score, found bool) {
 	var buffer [quorum.MaxMembers]quorum.Member
 	candidate, limits := buffer[:len(s.members)], s.buildLimits()
-	shapes := voteShapes
-	if !s.weighted {
-		shapes = shapes[:1]
-	} else if s.settings.MinWriteCopies == 0 && s.settings.FailureMargin == 0 {
-		shapes = shapes[:2]
-		if countMembers(s.members, func(m *member) bool { return m.class == classDown }) > 1 {
-			shapes = append(shapes[:2:2], rebootShapes...)
-		}
-	}
 	demotable := 0
 	for index := range s.members {
 		if m := &s.members[index]; m.votes == 0 || s.weighted && !m.isFast() {

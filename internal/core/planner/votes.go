@@ -162,6 +162,9 @@ func (s *shardPlan) isOnlyPromotion(table quorum.Table) bool {
 }
 
 func (s *shardPlan) explainVotes(table quorum.Table) string {
+	if !s.mechanisms.MoveVotes && table.SumHeaviestVotes(1) > 1 {
+		return "reweighting is off, but the zone rule needs an extra vote"
+	}
 	if !s.mechanisms.MoveVotes {
 		return "reweighting is off: equal votes"
 	}

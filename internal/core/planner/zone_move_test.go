@@ -60,3 +60,33 @@ func TestSlowMemberOfThirdZoneGetsNoSubstituteInSecond(t *testing.T) {
 	s.runFor(20 * time.Second)
 	s.expectAtMost("joins", 0, getJoinCount)
 }
+
+// K470: equal votes cannot keep the zone rule in zones of 3, 2 and 1 replicas, so no step of a move was allowed.
+func TestReplicasMoveInUnevenZonesWithoutReweighting(t *testing.T) {
+	t.Parallel()
+	nodes := buildZonedNodes("aaabbcac")
+	s := startSimulation(t, nodes[:6], placement.Settings{ReplicaCount: 6}, Mechanisms{})
+	s.setMap(s.clusterMap.AddNodes(nodes[6]))
+	s.runFor(time.Minute)
+	s.expectIntendedState()
+	s.Nodes[5].Dead = true
+	s.setMap(s.clusterMap.ReplaceNode(nodes[5].Name, nodes[7]))
+	s.runFor(time.Minute)
+	s.expectIntendedState()
+}
+
+// K471: five equal votes kept the zone rule, so the search never tried the extra vote outside the leader's zone.
+func TestJoinerGainsVoteInLeaderZoneWithHalfTheMembers(t *testing.T) {
+	t.Parallel()
+	nodes := buildZonedNodes("aaabbca")
+	s := startSimulation(t, nodes[:6], placement.Settings{ReplicaCount: 6}, allMechanisms)
+	s.Nodes[0].Dead = true
+	s.setMap(s.clusterMap.ReplaceNode(nodes[0].Name, nodes[6]))
+	s.runFor(time.Minute)
+	s.expectAtMost("members without a vote", 0, func(shard *modelShard) (count int) {
+		for _, id := range s.clusterMap.Shards[shard.ID].Members {
+			count += countIf(shard.Table.GetVotes(id) == 0)
+		}
+		return count
+	})
+}
