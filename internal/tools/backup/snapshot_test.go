@@ -1,11 +1,14 @@
 package backup
 
 import (
+	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/router"
 	"bunting.example/wqkv/internal/router/routertest"
 	"bunting.example/wqkv/internal/tools/bulk"
@@ -47,5 +50,82 @@ func TestAnsweredAttemptsDoNotUseTheRetryTimeout(t *testing.T) {
 	source := &Source{Cluster: bulk.Cluster{Router: connection, RetryTimeout: retryTimeout}, MaxPause: pause}
 	if taken, err := source.takeSnapshot(t.Context()); err != nil || taken.consistency != ConsistencySnapshot {
 		t.Errorf("takeSnapshot returned %+v, error %v; expected a snapshot after one failed attempt", taken, err)
+	}
+}
+
+// startScriptedSource returns a source for a cluster of 6 nodes, which calls handle for each step.
+func startScriptedSource(t *testing.T, shardCount, maxInFlight int, handle func(*routertest.Call, command.SnapshotRequest)) *Source {
+	nodes := routertest.NewCluster(t, 6, shardCount)
+	for _, node := range nodes.ListNodes() {
+		node.SetScript(func(call *routertest.Call) {
+			var request command.Command
+			if err := request.Decode(call.Request.Body); err != nil {
+				t.Error(err)
+			}
+			handle(call, request.GetSnapshot())
+		})
+	}
+	connection := router.New(router.Config{Endpoints: nodes.ListEndpoints(), Timeout: time.Minute, MaxInFlight: maxInFlight})
+	t.Cleanup(func() { connection.Close() })
+	if _, err := connection.LoadMap(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	return &Source{Cluster: bulk.Cluster{Router: connection, RetryTimeout: time.Minute}}
+}
+
+func replyWithSavepoint(call *routertest.Call) {
+	call.Reply(command.Result{Status: command.StatusOK, Value: command.SnapshotAnswer{Index: 2, SavepointIndex: 3}.AppendTo(nil)})
+}
+
+func TestRefusedStepIsRepeatedWithinItsRound(t *testing.T) {
+	var refusalCount, releaseCount atomic.Int64
+	source := startScriptedSource(t, 8, router.DefaultMaxInFlight, func(call *routertest.Call, request command.SnapshotRequest) {
+		if request.Step == command.SnapshotRelease {
+			releaseCount.Add(1)
+		}
+		if request.Step == command.SnapshotSavepoint && call.Request.Shard == 3 && refusalCount.Add(1) <= 2 {
+			call.Reply(command.Result{Status: command.StatusExhausted, Message: "the node is overloaded"})
+			return
+		}
+		replyWithSavepoint(call)
+	})
+	attempt := source.newSnapshot()
+	attempt.retryTimeout = time.Minute
+	if _, err := attempt.createSavepoints(t.Context(), 0); err != nil || attempt.consistency != ConsistencySnapshot || releaseCount.Load() != 0 {
+		t.Errorf("the attempt has the error %v, the consistency %q and %d releases; expected a snapshot", err, attempt.consistency, releaseCount.Load())
+	}
+}
+
+// The router refuses operations beyond maxInFlight, and the attempt repeats none.
+func TestStepsInFlightAreBounded(t *testing.T) {
+	const shardCount, stepLimit, maxInFlight = 500, 4, 32
+	source := startScriptedSource(t, shardCount, maxInFlight, func(call *routertest.Call, _ command.SnapshotRequest) { replyWithSavepoint(call) })
+	attempt := source.newSnapshot()
+	attempt.stepLimit = stepLimit
+	attempt.retryTimeout = 0
+	if _, err := attempt.createSavepoints(t.Context(), 0); err != nil || len(attempt.keepers) != shardCount {
+		t.Errorf("the attempt has %d savepoints and the error %v, expected %d", len(attempt.keepers), err, shardCount)
+	}
+}
+
+func TestRenewalBatchesCoverEveryShard(t *testing.T) {
+	t.Parallel()
+	const shardCount = renewalBatchSize + 1
+	renewed := make(chan quorum.ShardID, 16*shardCount)
+	source := startScriptedSource(t, shardCount, router.DefaultMaxInFlight, func(call *routertest.Call, _ command.SnapshotRequest) {
+		renewed <- call.Request.Shard
+		replyWithSavepoint(call)
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	go source.newSnapshot().renewLeases(ctx)
+	shards := map[quorum.ShardID]bool{}
+	for len(shards) < shardCount {
+		select {
+		case shard := <-renewed:
+			shards[shard] = true
+		case <-ctx.Done():
+			t.Fatalf("%d leases are renewed, expected %d", len(shards), shardCount)
+		}
 	}
 }
