@@ -14,3 +14,7 @@ A run without such a backlog is checked exactly as before, and so is the history
 
 **A review** confirmed the verdict, but found the exception too wide: a leader that ignored a full tail behind a backlog would have passed with any size. An entry is now left out only if the committed tail had room when it was appended,
 and the backlog was at most twice the limit on pending requests. Every byte that leaves the tails reduces the exception. The seed still passes on `70810a81`.
+
+**A second review** ran the 3,200 seeds from 10,000 whose remainder by 40 is 21 or 31. The limit is 2 KiB in 917 of them, and none of those fails. One, 16231, needs the exception: 20,525 of its 25,330 bytes are of a burst.
+A leader that ignores a full tail fails 3 of the first 128 such seeds, and would fail 2 more without the exception, one of them 16231. `limit_ignores_full_tail` catches it in a scripted test.
+The overshoot needs no fix: a record has about 60 bytes at most, and the limit on pending requests is the node's, so all its shards together exceed their limits by a few MiB. A split divides such a tail before it becomes a file.
