@@ -18,6 +18,10 @@ func init() {
 			name: "successor_counts_as_an_earlier_member", file: "filesync/copies.go", testName: "TestFormerMemberWaitsOnlyForItsSuccessor",
 			original: " && c.shard.placement.IsCoMember(former, member.node)",
 		},
+		{
+			name: "release_uses_outdated_shortage", file: "filesync/copies.go", testName: "TestFormerMemberKeepsItsFilesWhenTheMapReplacesItsSuccessor",
+			original: "isShort := c.isShortOfCopies()", replacement: "isShort := false",
+		},
 	} {
 		added.file = "core/" + added.file
 		added.testPackage = "core/engine"

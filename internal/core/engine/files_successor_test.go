@@ -51,3 +51,30 @@ func TestFormerMemberWaitsOnlyForItsSuccessor(t *testing.T) {
 		}
 	}
 }
+
+// K472: the successor becomes a substitute, which the leader excused from the old files until it had noted the shortage.
+func TestFormerMemberKeepsItsFilesWhenTheMapReplacesItsSuccessor(t *testing.T) {
+	requireVersion6ForFiles(t)
+	c := startMovableCluster(t)
+	c.crash(5)
+	c.stallFileCopies(4)
+	c.replaceNode3ByNode4()
+	c.waitForMembers(1, 2, 4)
+	c.nodes[3].engine.SetResourceLimit("the disk is nearly full") // so that it cannot return as a substitute
+	c.Advance(3 * time.Second)
+
+	next := *c.clusterMap
+	next.Version++
+	coMembers := quorum.Set(0).With(0).With(1)
+	moved := placement.Shard{Members: []quorum.NodeID{1, 2, 5}, Previous: []quorum.NodeID{4, 3}, CoMembers: []quorum.Set{coMembers, coMembers}}
+	next.Shards = []placement.Shard{next.Shards[0], moved}
+	c.clusterMap = &next
+	c.sendMap(allNodes...)
+	if status := c.getStatus(1).Archive; !slices.Contains(status.NeededNodes, 3) {
+		t.Errorf("the status after the change is %+v, expected that node 3 is needed", status)
+	}
+	c.Advance(10 * time.Second)
+	if c.countStoredFiles(3) != oldFileCount {
+		t.Errorf("node 3 has %d files and node 4 has %d, expected %d on node 3", c.countStoredFiles(3), c.countStoredFiles(4), oldFileCount)
+	}
+}

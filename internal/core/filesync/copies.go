@@ -67,7 +67,8 @@ func (c *coordinator) advanceReleases() {
 		hasEchoed := func(member *memberState) bool { return member.report.offerSequence >= former.sequence }
 		former.isConfirmed = former.isConfirmed || c.isWriteQuorum(hasEchoed)
 	}
-	c.formerMembers = slices.DeleteFunc(c.formerMembers, func(former formerMember) bool {
+	// canDoWithout reads c.formerMembers, so the deletion works on a copy.
+	c.formerMembers = slices.DeleteFunc(slices.Clone(c.formerMembers), func(former formerMember) bool {
 		hasAllFiles := func(member *memberState) bool {
 			return member.report.offerSequence >= former.sequence && member.report.completeIndex >= former.index
 		}
@@ -81,9 +82,11 @@ func (c *coordinator) advanceReleases() {
 
 // areCopiesRestored reports that a write quorum has all files, and so has each other member that needs them and is not exempt.
 func (c *coordinator) areCopiesRestored(hasAllFiles, isExempt func(*memberState) bool) bool {
+	// A new map can make a member a substitute before updateShortage has run.
+	isShort := c.isShortOfCopies()
 	for index := range c.members {
 		member := &c.members[index]
-		needsAllFiles := c.needsAllFiles(member.node)
+		needsAllFiles := isShort || c.needsAllFiles(member.node)
 		if needsAllFiles && !hasAllFiles(member) && !isExempt(member) {
 			return false
 		}
