@@ -12,6 +12,6 @@
 
 **Cost.** A failure takes up to 2 s longer if an endpoint is silent.
 
-**Remains.** `status` still shows the view of the endpoint that answers first.
+**Later.** `status` got the same fallback as [K514](k514-status-shows-cut-off-view.md).
 
 **Test.** `TestSettingsSetLeavesAnUnreadyEndpointWithoutQuorum`.

@@ -238,5 +238,5 @@ func callEndpoint[Request, Response any](ctx context.Context, flags *clientFlags
 }
 
 func (f *clientFlags) getClusterStatus(ctx context.Context) (*wqkvv1.ClusterStatus, error) {
-	return callAdmin(ctx, f, wqkvv1connect.AdminClient.GetClusterStatus, &wqkvv1.GetClusterStatusRequest{})
+	return f.fetchStatusWithReadyFallback(ctx, &wqkvv1.GetClusterStatusRequest{})
 }

@@ -103,10 +103,15 @@ func callWithFailover[Request, Response any](ctx context.Context, c *failoverCli
 // getStatus makes the next call ask another node if this one has an old map or may be cut off from a leader.
 func (c *failoverClient) getStatus(ctx context.Context, request *wqkvv1.GetClusterStatusRequest, minMapVersion uint64) (*wqkvv1.ClusterStatus, error) {
 	status, err := callWithFailover(ctx, c, wqkvv1connect.AdminClient.GetClusterStatus, request)
-	if err == nil && (status.GetMapVersion() < minMapVersion || !status.GetAllShardsServing() && slices.ContainsFunc(status.GetNodes(), isSilentNode)) {
+	if err == nil && (status.GetMapVersion() < minMapVersion || mayBeCutOff(status)) {
 		c.skipCurrentNode()
 	}
 	return status, err
+}
+
+// mayBeCutOff reports that the node which gave status may lack a path to a leader. It is false for nil.
+func mayBeCutOff(status *wqkvv1.ClusterStatus) bool {
+	return !status.GetAllShardsServing() && slices.ContainsFunc(status.GetNodes(), isSilentNode)
 }
 
 func isSilentNode(node *wqkvv1.NodeSummary) bool { return node.GetStatusError() != "" }

@@ -27,8 +27,10 @@ type fakeAdminNode struct {
 	wqkvv1connect.UnimplementedAdminHandler
 	changeError error
 	isUnready   bool
-	// settingsCallCount counts the calls of SetSettings.
-	settingsCallCount atomic.Int64
+	// settingsCallCount counts the calls of SetSettings, and statusCallCount those of GetClusterStatus.
+	settingsCallCount, statusCallCount atomic.Int64
+	// deniesMap makes all nodes of this first one treat the caller as a monitor.
+	deniesMap bool
 	// status replaces that of a healthy cluster.
 	status *wqkvv1.ClusterStatus
 	// pausedAtInit is closed by Init, after which the node answers nothing.
@@ -89,6 +91,7 @@ func (n *fakeAdminNode) departNode(id uint64) (*connect.Response[wqkvv1.Membersh
 }
 
 func (n *fakeAdminNode) GetClusterStatus(context.Context, *connect.Request[wqkvv1.GetClusterStatusRequest]) (*connect.Response[wqkvv1.ClusterStatus], error) {
+	n.statusCallCount.Add(1)
 	if n.status != nil {
 		return connect.NewResponse(n.status), nil
 	}
@@ -117,7 +120,9 @@ func startFakeAdminNodes(t *testing.T, first *fakeAdminNode) (addresses []string
 			}
 		})
 		mux.HandleFunc(transport.MapPath, func(writer http.ResponseWriter, request *http.Request) {
-			if _, err := transport.AcceptVersion(writer, request); err == nil {
+			if first.deniesMap {
+				writer.WriteHeader(http.StatusForbidden)
+			} else if _, err := transport.AcceptVersion(writer, request); err == nil {
 				_, _ = writer.Write(clusterMap.Encode()) // the client detects a short body
 			}
 		})
@@ -212,5 +217,27 @@ func TestSettingsSetLeavesAnUnreadyEndpointWithoutQuorum(t *testing.T) {
 	// The command takes the endpoint that answers first.
 	for cutOff.settingsCallCount.Load() == 1 && !t.Failed() {
 		runCommand(t, exitSuccess, "settings", "set", "read_only=true", "--endpoints", strings.Join(addresses, ","))
+	}
+}
+
+// K514: status gave the view of the endpoint that answered first.
+func TestStatusLeavesAnUnreadyEndpointThatIsCutOff(t *testing.T) {
+	for _, deniesMap := range []bool{false, true} {
+		cutOff := &fakeAdminNode{isUnready: true, deniesMap: deniesMap, status: &wqkvv1.ClusterStatus{
+			Nodes: []*wqkvv1.NodeSummary{{Name: "n1", StatusError: "timeout"}}, ShardsNotServing: []uint32{1},
+		}}
+		addresses := startFakeAdminNodes(t, cutOff)
+		isServing := func(endpoints []string) bool {
+			return runJSONCommand[map[string]any](t, exitSuccess, "status", "--endpoints", strings.Join(endpoints, ","))["all_shards_serving"] == true
+		}
+		if isServing(addresses[:1]) || cutOff.statusCallCount.Load() != 1 {
+			t.Fatalf("the only endpoint got %d calls, expected 1 whose result is printed", cutOff.statusCallCount.Load())
+		}
+		// The command takes the endpoint that answers first.
+		for cutOff.statusCallCount.Load() == 1 {
+			if !isServing(addresses) {
+				t.Fatalf("with deniesMap %v, status printed the view of the node that is cut off", deniesMap)
+			}
+		}
 	}
 }

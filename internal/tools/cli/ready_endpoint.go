@@ -11,23 +11,43 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 )
 
 const readinessTimeout = 2 * time.Second
 
 // callWithReadyFallback is callAdmin for an idempotent method. If an unready node answers unavailable, it repeats the call once on a ready endpoint.
 func callWithReadyFallback[Request, Response any](ctx context.Context, flags *clientFlags, method adminMethod[Request, Response], request *Request) (*Response, error) {
+	return callAroundPartition(ctx, flags, method, request, func(_ *Response, err error) bool { return connect.CodeOf(err) == connect.CodeUnavailable })
+}
+
+// fetchStatusWithReadyFallback returns the view of a ready endpoint if that of an unready one lacks nodes and shards.
+func (f *clientFlags) fetchStatusWithReadyFallback(ctx context.Context, request *wqkvv1.GetClusterStatusRequest) (*wqkvv1.ClusterStatus, error) {
+	return callAroundPartition(ctx, f, wqkvv1connect.AdminClient.GetClusterStatus, request, func(status *wqkvv1.ClusterStatus, _ error) bool { return mayBeCutOff(status) })
+}
+
+// callAroundPartition repeats a call once on a ready endpoint, if suggestsPartition is true for the result of an unready one.
+func callAroundPartition[Request, Response any](ctx context.Context, flags *clientFlags, method adminMethod[Request, Response], request *Request, suggestsPartition func(*Response, error) bool) (*Response, error) {
 	nodes := &failoverClient{flags: flags}
 	response, err := callCurrentMember(ctx, nodes, method, request)
-	// Without a map, a subset of the endpoints could select another cluster.
-	if connect.CodeOf(err) != connect.CodeUnavailable || nodes.clusterMap == nil || nodes.current == nil {
+	if nodes.current == nil || !suggestsPartition(response, err) {
 		return response, err
 	}
-	addresses := flags.listReadyAddresses(ctx)
+	addresses, hadMap := flags.listReadyAddresses(ctx), nodes.clusterMap != nil
 	if len(addresses) == 0 || slices.Contains(addresses, nodes.current.Address) || nodes.openNode(ctx, addresses) != nil {
-		return nil, err
+		return response, err
 	}
-	return callEndpoint(ctx, flags, nodes.current, method, request)
+	// The monitor role never gets a map. For any other, a first map from a subset of the endpoints could be another cluster's.
+	if !hadMap && nodes.clusterMap != nil {
+		return response, err
+	}
+	repeated, repeatError := callEndpoint(ctx, flags, nodes.current, method, request)
+	if repeatError != nil && err == nil {
+		return response, nil
+	}
+	return repeated, repeatError
 }
 
 // listReadyAddresses returns the addresses of the endpoints that pass /readyz.

@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
-	"bunting.example/wqkv/api/wqkv/v1/wqkvv1connect"
 	"bunting.example/wqkv/internal/base/timeutil"
 	"bunting.example/wqkv/internal/monitoring/clusterstatus"
 )
@@ -47,7 +46,7 @@ not. It waits up to --timeout for replicas that lag on healthy nodes.`,
 		}
 		request := &wqkvv1.GetClusterStatusRequest{IncludeShards: *showsShards || *isCheck, IncludeEvents: *showsEvents, IncludeHotKeys: *showsHotKeys}
 		getStatus := func() (*wqkvv1.ClusterStatus, error) {
-			status, err := callAdmin(command.Context(), flags, wqkvv1connect.AdminClient.GetClusterStatus, request)
+			status, err := flags.fetchStatusWithReadyFallback(command.Context(), request)
 			slices.SortFunc(status.GetNodes(), clusterstatus.CompareNames)
 			return status, err
 		}
