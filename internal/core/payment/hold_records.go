@@ -107,3 +107,10 @@ func (r *Record) EncodeDated(readAtMs int64) []byte {
 	}
 	return dated.appendRecord(nil)
 }
+
+// EncodeWithMaxExpiresAt returns the record of a hold with an expires_at of at most maxExpiresAtMs.
+func (r *Record) EncodeWithMaxExpiresAt(maxExpiresAtMs int64) []byte {
+	lowered := r.hold
+	lowered.expiresAtMs = min(lowered.expiresAtMs, maxExpiresAtMs)
+	return lowered.appendRecord(nil)
+}

@@ -73,7 +73,7 @@ func (s *recordStream) addRecord(ctx context.Context, record kv.Record) error {
 		return nil
 	}
 	if s.isChained {
-		record = record.DateHold(s.backup.Manifest.StartedAt.UnixMilli())
+		record = s.backup.limitCapture(record.DateHold(s.backup.Manifest.StartedAt.UnixMilli()))
 	}
 	clusterMap := s.cluster.Router.GetMap()
 	for shard := clusterMap.FindShard(record.KeyHash); shard <= clusterMap.FindShard(record.GetLastKeyHash()); shard++ {

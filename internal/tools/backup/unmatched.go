@@ -1,10 +1,13 @@
 package backup
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/payment"
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
 // maxListedLinks bounds the manifest: a cluster has a link for each pair of shards.
@@ -31,6 +34,27 @@ func summarizeUnmatched(links []payment.UnmatchedLink) *Unmatched {
 		summary.AddMismatch(link.LinkMismatch)
 	}
 	return summary
+}
+
+// hasCreditsWithoutDebit accepts a nil u. The source of a misread transfer has its debit.
+func (u *Unmatched) hasCreditsWithoutDebit() bool {
+	return u != nil && u.CreditOnlyCount > u.MisreadCount
+}
+
+// mayHaveUnrecordedCredits reports that the backup may have the credit of a payment whose identity is in no shard's copy. It accepts a nil u.
+func (u *Unmatched) mayHaveUnrecordedCredits() bool {
+	return u != nil && (u.hasCreditsWithoutDebit() || len(u.MissingShards) > 0 || u.HasUncheckedPayments)
+}
+
+// mayHaveCreditWithoutDebit is also true of a link that may be among those that u does not list.
+func (u *Unmatched) mayHaveCreditWithoutDebit(source, destination quorum.ShardID) bool {
+	index, isListed := slices.BinarySearchFunc(u.Links, payment.UnmatchedLink{Source: source, Destination: destination}, func(a, b payment.UnmatchedLink) int {
+		return cmp.Or(cmp.Compare(a.Source, b.Source), cmp.Compare(a.Destination, b.Destination))
+	})
+	if isListed {
+		return u.Links[index].CreditOnlyCount > 0
+	}
+	return index == len(u.Links) && u.LinkCount > len(u.Links) && source != destination
 }
 
 func (u *Unmatched) String() string {

@@ -231,7 +231,7 @@ Accounts, default_asset, idempotency keys, history and holds carry over, and the
 			command.PrintErrln("note: this backup does not record its cluster's --idempotency-retention; the new cluster's must be at least as long")
 		}
 		warnOfArchive(command, verified.Manifest)
-		for _, note := range []string{verified.DescribeRefusedRequestIDs(time.Now()), verified.DescribeRefusedKeys(time.Now()), verified.DescribeRefusedCaptures()} {
+		for _, note := range []string{verified.DescribeRefusedRequestIDs(time.Now()), verified.DescribeRefusedKeys(time.Now()), verified.DescribeRefusedCaptures(), verified.DescribeUncapturableHolds()} {
 			if note != "" {
 				command.PrintErrln("note:", note)
 			}

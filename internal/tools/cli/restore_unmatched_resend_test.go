@@ -1,0 +1,137 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/client"
+	"bunting.example/wqkv/internal/core/command"
+	"bunting.example/wqkv/internal/core/quorum"
+	"bunting.example/wqkv/internal/tools/backup"
+	"bunting.example/wqkv/internal/tools/devcluster"
+	"bunting.example/wqkv/internal/tools/devcluster/clustertest"
+)
+
+// A backup of a small cluster downloads four shards at a time, so shard 5 waits for one of them.
+const firstDownloadCount, lateShard = 4, 5
+
+// splitBackup is a cluster whose backup has the payer before some payments, and the payee after them.
+type splitBackup struct {
+	cluster      *devcluster.Cluster
+	source       *backup.Source
+	store        *client.Client
+	payer, payee string
+}
+
+func startSplitBackup(t *testing.T) *splitBackup {
+	settings := &wqkvv1.ClusterSettings{ReplicaCount: 5, ShardCount: lateShard}
+	cluster := clustertest.Start(t, devcluster.Config{BinaryPath: os.Args[0], NodeCount: 5, Settings: settings})
+	t.Setenv("WQKV_ENDPOINTS", strings.Join(cluster.ListEndpoints(), ","))
+	t.Setenv("WQKV_TIMEOUT", "1m")
+	s := &splitBackup{cluster: cluster, store: openBackupTestClient(t, cluster)}
+	s.source = &backup.Source{Cluster: connectBulkCluster(t, cluster), BuildClient: responseFilter(func(*http.Response) {}).buildClient, NoSnapshot: true}
+	keys := map[quorum.ShardID]string{}
+	for index := 0; len(keys) < lateShard; index++ {
+		key := fmt.Sprint("key/", index)
+		keys[s.source.Router.FindShard([]byte(key))] = key
+	}
+	s.payer, s.payee = keys[1], keys[lateShard]
+	return s
+}
+
+// restoreAround returns a client of the restored cluster.
+func (s *splitBackup) restoreAround(t *testing.T, sendPayments func() error) *client.Client {
+	var downloadCount atomic.Int64
+	var paymentError error
+	paid, directory := make(chan struct{}), t.TempDir()
+	_, err := backup.Create(t.Context(), s.source, directory, func(phase string, fraction float64) {
+		if phase != "backing up" || fraction == 0 {
+			return
+		}
+		if downloadCount.Add(1) == firstDownloadCount {
+			paymentError = sendPayments()
+			close(paid)
+		}
+		<-paid
+	})
+	failOnError(t, err)
+	failOnError(t, paymentError)
+	failOnError(t, s.cluster.Stop())
+	target := startRestoreTarget(t)
+	runCommand(t, exitSuccess, "restore", directory, "--accept-unmatched")
+	return openBackupTestClient(t, target)
+}
+
+func (s *splitBackup) requirePayeeBalance(t *testing.T, expected string) {
+	t.Helper()
+	requireSubstring(t, runCommand(t, exitSuccess, "export", "--prefix", s.payee).stdout, s.payee+","+expected+",")
+}
+
+func TestCreditWithoutDebitIsNotRepeatedAfterRestore(t *testing.T) {
+	for _, hasAccounts := range []bool{false, true} {
+		t.Run(fmt.Sprint("accounts=", hasAccounts), func(t *testing.T) {
+			s := startSplitBackup(t)
+			for _, key := range []string{s.payer, s.payee} {
+				if hasAccounts {
+					runCommand(t, exitSuccess, "account", "create", key, "--asset", "USD", "--min-balance=-100")
+				} else {
+					runCommand(t, exitSuccess, "add", key, "0", "--create")
+				}
+			}
+			// The caller's clock is ahead, so the time of the restore does not cover the request ID.
+			sentAt := time.Now().Add(9 * time.Minute)
+			transfers := []client.TransferRequest{
+				{From: s.payer, To: s.payee, Amount: 1, MinBalance: -100, IdempotencyKey: "order", FirstSentAt: sentAt},
+				{From: s.payer, To: s.payee, Amount: 10, MinBalance: -100, RequestID: client.RequestID(command.BuildRequestID(sentAt.UnixMilli(), 1, 1))},
+			}
+			restored := s.restoreAround(t, func() error {
+				for _, transfer := range transfers {
+					if _, err := s.store.Transfer(t.Context(), transfer); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+			for _, transfer := range transfers {
+				if _, err := restored.Transfer(t.Context(), transfer); !errors.Is(err, client.ErrFailedPrecondition) {
+					t.Errorf("the resend of the amount %d returned the error %v, expected ErrFailedPrecondition", transfer.Amount, err)
+				}
+			}
+			s.requirePayeeBalance(t, "11")
+		})
+	}
+}
+
+func TestCreditedCaptureIsNotRepeatedAfterRestore(t *testing.T) {
+	s := startSplitBackup(t)
+	sentAt := time.Now()
+	for from, to := range map[string]string{s.payer: s.payee, s.payee: s.payer} {
+		runCommand(t, exitSuccess, "add", from, "100", "--create")
+		_, err := s.store.Hold(t.Context(), client.TransferRequest{From: from, To: to, Amount: 30, HoldTimeout: time.Hour, IdempotencyKey: "order", FirstSentAt: sentAt})
+		failOnError(t, err)
+	}
+	capture := client.CaptureRequest{From: s.payer, IdempotencyKey: "order", FirstSentAt: sentAt, CaptureAll: true}
+	restored := s.restoreAround(t, func() error {
+		_, err := s.store.Capture(t.Context(), capture)
+		return err
+	})
+	// The hold on the opposite link is unaffected.
+	_, err := restored.Capture(t.Context(), client.CaptureRequest{From: s.payee, IdempotencyKey: "order", FirstSentAt: sentAt, CaptureAll: true})
+	failOnError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second) // the client retries the refusal
+	defer cancel()
+	if _, err := restored.Capture(ctx, capture); err == nil {
+		t.Error("the resend of the Capture applied, expected a refusal")
+	}
+	_, err = restored.Void(t.Context(), client.VoidRequest{From: s.payer, IdempotencyKey: "order", FirstSentAt: sentAt})
+	failOnError(t, err)
+	s.requirePayeeBalance(t, "100")
+}
