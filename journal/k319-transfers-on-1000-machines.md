@@ -27,3 +27,7 @@ The connections had been closed as idle before the start, so all were dialed aga
 It completed 158,000 operations per second with three failures, but no transfer among them applied, and its closed loop did not end. The generator is fixed. A third run was interrupted, and left no results.
 
 The runs took about 590 core-hours. The first should have been rehearsed at the full number of connections per node: five nodes on one CPU show K460.
+
+## 350 machines, after K460
+
+The remaining budget allows a third of that size. The question is the same, with the same plan: does every generator finish, does any operation fail, and does any balance differ, also in the closed loop?
