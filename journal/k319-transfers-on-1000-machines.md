@@ -31,3 +31,16 @@ The runs took about 590 core-hours. The first should have been rehearsed at the 
 ## 350 machines, after K460
 
 The remaining budget allows a third of that size. The question is the same, with the same plan: does every generator finish, does any operation fail, and does any balance differ, also in the closed loop?
+
+One run of `b1fbe563`, for 47 core-hours. **Every generator finished, and all 175,000 balances were right after both steps.** `init` took 14.6 s.
+
+| Phase | Completed per second | Failed | Write p50 / p99, ms | Median machine busy | Segments per operation |
+|---|---|---|---|---|---|
+| Connect | 14,005 | 0 | 17 / 239 | 43% | 124 |
+| Half | 27,991 | 0 | 15 / 107 | 54% | 77 |
+| Healthy | 55,942 | 0 | 35 / 270 | 72% | 56 |
+| The delay's first 2 s | 50,834 | 0 | 175 / 2,261 | 89% | 82 |
+| Its next 8 s | 56,834 | 0 | 102 / 946 | 82% | 65 |
+| Closed loop | 96,909 | 11, as `unavailable` | 162 / 1,262 | 92% | 50 |
+
+So at the same load per machine, the limit lies between 350 and 1,000 one-core machines. The run does not show what K460's fix contributes, since the size changed too. **K319 stays unproven** at its own size.

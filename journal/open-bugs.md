@@ -6,7 +6,7 @@ The [README](../README.md#known-issues) has one row and one expected-failure tes
 
 **K319, suspected.** In the run of `016ca21` on 1,000 machines, one balance differed. It was probably a race in the benchmark, which is unproven. [Two more runs](k319-transfers-on-1000-machines.md) of that size ended without a verification of the balances.
 
-In the first, every client was connected to every node, and operations failed at about 139,000 per second. One cause was [K460](k460-handshakes-after-a-stall.md), whose fix has not run at that size.
+In the first, every client was connected to every node, and operations failed at about 139,000 per second. One cause was [K460](k460-handshakes-after-a-stall.md), whose fix has not run at that size. On 350 machines the same plan verified every balance.
 
 **K437, in part.** On 300 machines, 0.4 to 0.9% of the operations [still fail](k437-copies-in-large-clusters.md#what-remains) in a slow onset under transfers, where 5% did. The probable cause is a cell whose strong nodes are mostly slow. The 127 failures after a pause of one node were not measured again.
 
