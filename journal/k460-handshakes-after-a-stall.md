@@ -18,6 +18,8 @@ What remains of that time is the CPU time of 5,000 handshakes. The fix was not r
 **Wrong guess.** The first attempt was in the routers: a backoff of up to 19 s after a dial that timed out, in large clusters only. It would have delayed the return of every paused node, and left out small clusters, gRPC callers and earlier clients. It was dropped unmeasured, when five nodes showed the bug.
 **Rejected:** first in, first out. It serves the callers that are about to time out, unless it refuses the rest, which then dial sooner.
 
+**Tried later, and dropped:** a backoff for the map fetches of a client without a connection, each of which can cost a handshake on every node. With RSA keys and a pause of 12 s, three pairs of runs on a busy host had 4 to 11% fewer connections, and as many failed reads: 12,100 to 14,600, against 13,200 to 14,000. It would have delayed the discovery of moved nodes by up to 10 s.
+
 **Cost.** Under a lasting flood of handshakes the oldest wait until their callers give up. Outside Linux, an abandoned one is only dropped after 30 s.
 
 **Tests.** `TestBusyServerSignsNoAbandonedHandshake` and `TestNewestWaitingHandshakeGoesFirst`.
