@@ -128,6 +128,7 @@ Bugs:
 - [K16](k16-reboot-beside-dead-voters.md): Shards waited for dead voters after a reboot.
 - [k16-planned-reboot](k16-planned-reboot.md): K16. How a shutdown record lets a planned reboot serve beside dead voters.
 - [k452-reboot-does-not-fence](k452-reboot-does-not-fence.md): K452. A reboot no longer fenced the earlier machine of a moved disk.
+- [K530](k530-trusted-early-copy.md): A trusted copy from before its original's shutdown intent lost writes.
 - [K63](k63-false-disk-rollback.md): A restarted node reported a rollback of an intact disk.
 - [K74](k74-short-recovery-timeout.md): A recovery timeout below 400 ms never ended.
 - [K121](k121-damaged-copies.md): `clear-lost-state` accepted copies that the nodes knew to be damaged.

@@ -19,7 +19,7 @@ So a trusted copy has the intent, and its quorum meets every quorum that relies 
 An operator cannot know that such a copy is the latest disk.
 
 **What remains.** If that original happened to acknowledge no write, commit `cc1d362a` was safe, and this release is not. With a copy from before D and E died, an original that then served for 8 s without clients, and the steps above, 4 of 4 keys lost a write, and none with that commit.
-Nothing on the copy can show a record that is decided later. Only the removal of the records, or `--no-images` for every bare quorum of trusted disks, would close that.
+Nothing on the copy can show a record that is decided later. Only the removal of the records, or `--no-images` for every bare quorum of trusted disks, would close that. [K530](k530-trusted-early-copy.md) requires that flag with `--fenced`.
 
 The change only withholds records and trust, so it admits no new quorum.
 

@@ -29,6 +29,8 @@ The fix of each ends the case that was found. These cases are outside it, and ha
 | [K422](k422-resent-hold-gets-second-timeout.md) | A lost hold is captured late | Its leader runs `cc1d362a`. Or the `Capture` omits `expires_at`, and the caller's clock was ahead by the time until its resend, which no rule can decide |
 | [K307](k307-resend-after-drop-file.md#the-restore-command-of-cc1d362a) | A resend applies twice | After a restore by the command of `cc1d362a`: a leader ran that release, or the retention is below 40 minutes and a clock was ahead by over a quarter of it |
 | [K448](k448-two-recoveries-in-reduced-table.md), [K464](k464-join-changed-rule-c.md) | A write is hidden | A node still runs `cc1d362a` |
+| [K530](k530-trusted-early-copy.md#what-remains) | A trusted copy loses writes | It is from before the raise to version 6, and has not learned of the raise when the command arrives |
+| [K452](k530-trusted-early-copy.md#review-of-the-shutdown-intents) | `trust-disks` exits with 0 although no shard serves, and only prints the cause (K532) | The trusted nodes lack the witnesses of a shutdown record or intent |
 | [K453](k453-one-slow-machine-dates-restore.md) | A backup or restore gets a wrong date | Nodes are down, and both the command's machine and most nodes that answer have a wrong clock |
 | [K454](k454-isolated-minority-dates-changes.md) | A change is dated in a closed period | A process has never reached most nodes, and those that answer have wrong clocks |
 | [K344](k344-leader-behind-mtu-black-hole.md) | Large writes fail | Only connections to the node's port drop large packets, and they pass 2 KiB |
@@ -46,7 +48,7 @@ The fix of each ends the case that was found. These cases are outside it, and ha
 |---|---|
 | K345, a node that is mostly down is never rebuilt | Fixed by [mostly-down nodes](mostly-down-nodes.md) |
 | K375, false statements of the status | Fixed by [the status in an incident](status-in-an-incident.md), as far as that entry lists them |
-| K530, a trusted copy loses writes | What remains of [K452](k452-reboot-does-not-fence.md). It has a row and a test |
+| K531, a trusted identical clone loses writes | What remains of [K530](k530-trusted-early-copy.md#what-remains). It has a row and a test |
 | K348, after [its fix](k348-hot-shard-on-small-disks.md) | Its script failed in one of four runs on a heavily loaded host: all shards refused writes for 1 s, where they had for over 30 s. The cause was not traced, and the row stays |
 
 ## Promises that no design can keep

@@ -108,7 +108,7 @@ func TestKubernetesProcedures(t *testing.T) {
 		c.createPod(ordinal)
 	}
 	c.waitForMatches(getStatus, `(?s)(healthy.*){6}shards wait for wqkv-6`)
-	c.requireOutput("Trusted the disks", "recover", "trust-disks", "--rebooted", "--fenced", "wqkv-0,wqkv-1,wqkv-2,wqkv-3,wqkv-4,wqkv-5")
+	c.requireOutput("Trusted the disks", "recover", "trust-disks", "--rebooted", "--no-images", "--fenced", "wqkv-0,wqkv-1,wqkv-2,wqkv-3,wqkv-4,wqkv-5")
 	c.waitForMatches(getStatus, `Shards not serving: +none`)
 	if output, err := c.runInPod(c.pods[0], "get", "balance", "--raw"); output != fmt.Sprint(balance) {
 		t.Errorf("the balance is %q, with error %v, expected %d", output, err, balance)

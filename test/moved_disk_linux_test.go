@@ -27,9 +27,12 @@ func TestMovedDiskIsTrustedOnlyOnceEarlierMachineIsFenced(t *testing.T) {
 	if err := c.runCommand("recover", "trust-disks", "--fenced", "n2"); err == nil || !strings.Contains(err.Error(), "first-machine") || !strings.Contains(err.Error(), "--fenced n1") {
 		t.Fatalf("trust-disks returned %v, expected a refusal that names the earlier machine and the flag", err)
 	}
+	if err := c.runCommand("recover", "trust-disks", "--fenced", "n1"); err == nil || !strings.Contains(err.Error(), "--no-images") {
+		t.Fatalf("trust-disks --fenced n1 returned %v, expected a refusal that names --no-images", err)
+	}
 	requireNoError(t, c.runCommand("recover", "clear-lost-state", "n1"))
 	_ = c.requireReadsRefused(data.getKey(0), 2*time.Second, survivors...)
-	requireNoError(t, c.runCommand("recover", "trust-disks", "--fenced", "n1"))
+	requireNoError(t, c.runCommand("recover", "trust-disks", "--fenced", "n1", "--no-images"))
 	c.verifyData(data)
 	c.waitUntil(func(context.Context) error {
 		if listed, _ := os.ReadFile(hostsPath); len(listed) == 0 || strings.Contains(string(listed), "first-machine") {
@@ -52,7 +55,7 @@ func TestDirectoryWithoutHostsIsTrustedOnlyIfVerifiedOrFenced(t *testing.T) {
 	if err := c.runCommand("recover", "trust-disks"); err == nil || !strings.Contains(err.Error(), "--fenced n1") {
 		t.Fatalf("trust-disks returned %v, expected a refusal by n1", err)
 	}
-	requireNoError(t, c.runCommand("recover", "trust-disks", "--fenced", "n1"))
+	requireNoError(t, c.runCommand("recover", "trust-disks", "--fenced", "n1", "--no-images"))
 	c.verifyData(data)
 }
 
@@ -106,6 +109,6 @@ func TestRebootedDiskIsTrustedOnlyOnceOperatorRulesOutClone(t *testing.T) {
 	if err := c.runCommand("recover", "trust-disks", "--rebooted"); err == nil || !strings.Contains(err.Error(), "--fenced n3") {
 		t.Fatalf("trust-disks --rebooted returned %v, expected a refusal by n3, which has moved", err)
 	}
-	requireNoError(t, c.runCommand("recover", "trust-disks", "--rebooted", "--fenced", fencedNodes))
+	requireNoError(t, c.runCommand("recover", "trust-disks", "--rebooted", "--fenced", fencedNodes, "--no-images"))
 	c.verifyData(data)
 }

@@ -252,7 +252,7 @@ func TestCommittedPaymentDirectoriesKeepOutcomesAtVersion4(t *testing.T) {
 			}
 			c.waitUntil(func(context.Context) error {
 				// The nodes need it only if the test's directory is not on tmpfs, where they keep no flush marker.
-				_ = c.runCommand("recover", "trust-disks", "--fenced", "n2,n3,n4,n5")
+				_ = c.runCommand("recover", "trust-disks", "--fenced", "n2,n3,n4,n5", "--no-images")
 				return c.runCommand("status", "--check", "--without", "n1")
 			})
 			c.verifyFixturePayments(fixture)

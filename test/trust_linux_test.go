@@ -62,7 +62,7 @@ func TestTrustOfStalledVoterAdmitsNoOldDisks(t *testing.T) {
 	c.writeData(latest)
 
 	requireNoError(t, errors.Join(c.KillNodes(c.Nodes...), os.Remove(markerPaths[stalled.ID]), c.RestartNodes(ctx, stalled)))
-	err := c.runCommand("recover", "trust-disks", "--fenced", stalled.ID)
+	err := c.runCommand("recover", "trust-disks", "--fenced", stalled.ID, "--no-images")
 	if err == nil || !strings.Contains(err.Error(), "1 of 5 nodes answered") {
 		t.Errorf("trust-disks returned %v, expected a refusal since one node is no quorum", err)
 	}
@@ -106,9 +106,9 @@ func TestPlannedRebootBesideDeadVoters(t *testing.T) {
 	second := dataSet{"key", 20, 20}
 	shutDown(second)
 	requireNoError(t, errors.Join(c.KillNodes(witnesses...), c.RestartNodes(ctx, c.Nodes[2:]...)))
-	requireNoError(t, c.runCommand("recover", "trust-disks", "--fenced", rebooted.ID))
+	requireNoError(t, c.runCommand("recover", "trust-disks", "--rebooted"))
 	_ = c.requireReadsRefused(second.getKey(0), 3*time.Second, rebooted)
-	requireNoError(t, c.runCommand("recover", "trust-disks", "--fenced", rebooted.ID, "--no-images"))
+	requireNoError(t, c.runCommand("recover", "trust-disks", "--rebooted", "--no-images"))
 	c.verifyData(second)
 }
 

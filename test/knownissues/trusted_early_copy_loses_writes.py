@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""The original of a copied disk is rebooted, as `trust-disks --fenced` asks. It must not serve later without the writes of the trusted copy.
+"""The original of an identical clone is powered off, as `trust-disks --rebooted` asks. It must not serve later without the writes of the trusted copy.
 
 n3 is copied while all five nodes run. n4 and n5 die, the original serves for 8 s without clients, and gets SIGTERM. n1 and n2 die.
 The copy, n4 and n5 are trusted, and take writes. Then only n1, n2 and the original run. With --control the original gets SIGKILL.
+With --fenced the command names n3, which then refuses (K530).
 """
 
 import contextlib
@@ -11,6 +12,7 @@ import pathlib
 import shutil
 import signal
 import subprocess
+import sys
 import time
 
 from cluster_helpers import run_parallel
@@ -65,7 +67,8 @@ def check_writes() -> tuple[bool, str]:
     load_disk("n3-copy")
     nodes = start_nodes(2, 3, 4)
     time.sleep(7)
-    print(run_cli(PORTS[2:], "recover", "trust-disks", "--rebooted", "--fenced", "n3")[1])
+    fenced_flags = ["--fenced", "n3"] if "--fenced" in sys.argv else []
+    print(run_cli(PORTS[2:], "recover", "trust-disks", "--rebooted", *fenced_flags)[1])
     wait_for_writes(PORTS[3], keys, 15)
     new_values, marker_path = read_values(PORTS[3], keys), find_marker_path(nodes[0])
     stop_processes(nodes)

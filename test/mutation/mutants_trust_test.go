@@ -5,6 +5,11 @@ func init() {
 	const observability = "return isUnverified && flags&quorum.Unobservable == 0"
 	mutants = append(mutants, []mutant{
 		{
+			name: "fenced_copy_is_trusted", file: "daemon/node/hosts.go",
+			original: "fencing == FenceAllHosts && !hasNoImages", replacement: "false",
+			testPackage: "daemon/server", testName: "TestFencedDiskIsTrustedOnlyWithoutOriginal",
+		},
+		{
 			name: "trust_verifies_disk", file: "core/engine/witness.go",
 			original: trustLoop, replacement: "e.markDiskVerified()\n" + trustLoop,
 			testPackage: "core/engine", testName: "TestWordForStalledVoterAdmitsNoOldDisks",

@@ -4189,6 +4189,7 @@ type TrustDisksRequest struct {
 	// Required.
 	AllNodes bool `protobuf:"varint,2,opt,name=all_nodes,json=allNodes,proto3" json:"all_nodes,omitempty"`
 	// The nodes whose earlier machines were rebooted or powered off. Any other node that has changed machines refuses.
+	// From protocol version 6 these refuse too, unless their disks are verified or the call is a GrantTrust with no_images.
 	FencedNodes []string `protobuf:"bytes,3,rep,name=fenced_nodes,json=fencedNodes,proto3" json:"fenced_nodes,omitempty"`
 	// No node runs on a clone whose original is still on. Without it a rebooted node refuses, unless it is in fenced_nodes.
 	Rebooted      bool `protobuf:"varint,4,opt,name=rebooted,proto3" json:"rebooted,omitempty"`

@@ -3,6 +3,7 @@ package quorum
 // An exhaustive model of one shard in which a minority restarts, is imaged, and returns from its images, while any
 // members are silent. Quorums are judged by Voters.HasQuorum. The other members never restart, which admits the most quorums.
 // A member may stop with a shutdown record, which its image then contains too, and restart with or without its flush marker.
+// Or its disk is copied first: the copy then runs, with at most a shutdown intent, and the original takes the role of the image.
 
 import (
 	"fmt"
@@ -25,6 +26,10 @@ type modelDisk struct {
 	isRecovering bool
 	// witnesses is nonzero if the process started on a shutdown record.
 	witnesses Set
+	// intentWitnesses is nonzero if the process started on a shutdown intent without a record.
+	intentWitnesses Set
+	// isFenced is true for a copy that the operator names in --fenced, which refuses the trust command.
+	isFenced bool
 	// hasMarker is true if the process started on the machine that wrote the record. An image has no marker.
 	hasMarker bool
 	// isOld is true from a rollback until the recovery. supersededAt is then the commit of a later lineage's recovery entry, or 0.
@@ -38,9 +43,20 @@ type modelState struct {
 	commitCount uint8
 }
 
+// copyKind selects the copies of a running member's disk. An early copy precedes the shutdown intent of its original.
+type copyKind uint8
+
+const (
+	noCopy copyKind = iota
+	copyWithIntent
+	fencedEarlyCopy
+	unfencedEarlyCopy
+)
+
 type restartModel struct {
 	voters                      Voters
 	hasShutdownRecord, hasTrust bool
+	copyKind                    copyKind
 	// histories has the steps that first reached each state.
 	histories map[modelState][]string
 	queue     []modelState
@@ -71,7 +87,7 @@ func (m *restartModel) findLoss() []string {
 				m.addCommits(state, members, "commit")
 				continue
 			}
-			replies.Trusted = members
+			replies.Trusted = members &^ state.collectFenced()
 			if m.hasTrust && areDisksCurrent && m.voters.HasQuorum(Write, replies) {
 				m.addCommits(state, members, "commit after a true trust command")
 			}
@@ -80,9 +96,18 @@ func (m *restartModel) findLoss() []string {
 	return nil
 }
 
+func (s *modelState) collectFenced() (fenced Set) {
+	for index, disk := range s.disks {
+		if disk.isFenced {
+			fenced = fenced.With(index)
+		}
+	}
+	return fenced
+}
+
 func (s *modelState) collectReplies(members Set, records *ShutdownRecords) (replies Replies, logLength uint8, areDisksCurrent bool) {
 	replies.Silent, replies.Records = ^members, records
-	records.Valid = 0
+	records.Valid, records.Intents = 0, 0
 	areDisksCurrent = true
 	for index, disk := range s.disks {
 		if members.Has(index) {
@@ -103,7 +128,10 @@ func (s *modelState) collectReplies(members Set, records *ShutdownRecords) (repl
 		default:
 			replies.Add(index, Recovering|Recorded)
 		}
-		replies.Records.Witnesses[index] = disk.witnesses
+		replies.Records.Witnesses[index] = disk.witnesses | disk.intentWitnesses
+		if disk.intentWitnesses != 0 {
+			replies.Records.Intents = replies.Records.Intents.With(index)
+		}
 		if !isSuperseded {
 			replies.Records.Valid = replies.Records.Valid.With(index)
 		}
@@ -134,12 +162,24 @@ func (m *restartModel) addRestarts(state modelState, index int) {
 			next.disks[index].witnesses = witnesses
 			next.images[index] = next.disks[index]
 			m.addState(state, next, "member %d stops with the witnesses %06b, is imaged and reboots", index, witnesses)
-			if isRecord {
+			if isRecord && m.copyKind != noCopy {
+				m.addCopy(state, next, index)
+			} else if isRecord {
 				next.disks[index].hasMarker = true
 				m.addState(state, next, "member %d stops with the witnesses %06b, is imaged and restarts its process", index, witnesses)
 			}
 		}
 	}
+}
+
+// addCopy starts a copy of the member at index, whose original has the shutdown record in stopped.
+func (m *restartModel) addCopy(state, stopped modelState, index int) {
+	copied, witnesses := &stopped.disks[index], stopped.images[index].witnesses
+	copied.witnesses, copied.isFenced = 0, m.copyKind == fencedEarlyCopy
+	if m.copyKind == copyWithIntent {
+		copied.intentWitnesses = witnesses
+	}
+	m.addState(state, stopped, "member %d is copied, its original stops with the witnesses %06b, and the copy starts", index, witnesses)
 }
 
 // addCommits commits one write on members, with the recovery entries of any of them.
@@ -186,5 +226,27 @@ func TestOldDisksAndShutdownRecordsHideNoWrite(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// The unfenced early copy is K531. Its loss also shows that the model reaches the histories that the other two rules prevent.
+func TestTrustedCopiesHideNoWrite(t *testing.T) {
+	table := Table{ReadThreshold: 3, WriteThreshold: 3}
+	for index := range 5 {
+		table.Members = append(table.Members, Member{Node: NodeID(index + 1), Votes: 1})
+	}
+	for name, kind := range map[string]copyKind{"intent": copyWithIntent, "fenced": fencedEarlyCopy, "unfenced": unfencedEarlyCopy} {
+		t.Run(name, func(t *testing.T) {
+			if kind != unfencedEarlyCopy && os.Getenv("WQKV_LARGE_MODEL") == "" {
+				t.Skip("1.5 million states; set WQKV_LARGE_MODEL")
+			}
+			t.Parallel()
+			model := restartModel{voters: NewVoters(table), hasShutdownRecord: true, hasTrust: true, copyKind: kind}
+			loss := model.findLoss()
+			t.Logf("%d states; loss: %q", len(model.histories), loss)
+			if isLossExpected := kind == unfencedEarlyCopy; (loss != nil) != isLossExpected {
+				t.Errorf("the history with a lost write is %q, expected one: %t", loss, isLossExpected)
+			}
+		})
 	}
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/replica"
 	"bunting.example/wqkv/internal/daemon/storage"
@@ -34,6 +35,7 @@ const (
 var (
 	ErrUnfencedHost      = errors.New("an earlier process of this node, or its flush marker, may still exist")
 	ErrUnconfirmedReboot = errors.New("the machine was rebooted, or is a clone whose original may still have this node's process or flush marker")
+	ErrPossibleOriginal  = errors.New("a disk that has changed machines may be a copy, whose original can have a shutdown record and would then serve without later writes")
 )
 
 // Fencing is the operator's declaration about the earlier hosts of a node.
@@ -160,13 +162,18 @@ func (n *Node) fenceHosts(isRebootConfirmed bool) (refusal error) {
 
 // TrustDisk declares that the disks of the nodes that receive id were not rolled back.
 // hasNoImages declares that no image of this disk from after its last shutdown, and no original of it, will be started.
-// Without that, the shutdown records and intents stay.
+// Without that, the shutdown records and intents stay, and from protocol version 6 an unverified disk refuses FenceAllHosts.
 func (n *Node) TrustDisk(ctx context.Context, id replica.TrustID, fencing Fencing, hasNoImages bool) (keepsShutdownRecords bool, err error) {
 	isVerified, err := queryLoop(ctx, n, func(e *engine.Engine) (bool, error) { return e.IsDiskVerified(), nodedeadline.CheckDeadline(ctx) })
 	if err != nil {
 		return false, err
 	}
 	if !isVerified {
+		// A reboot ends a flush marker, but not a shutdown record. The original may have chosen any witnesses since the copy was
+		// taken, so only a trusted quorum without this disk is certain to include one of them.
+		if fencing == FenceAllHosts && !hasNoImages && n.GetRequiredVersion() >= protocol.Version6 {
+			return false, ErrPossibleOriginal
+		}
 		if err := n.fenceHosts(fencing != FenceNoHost); err != nil && fencing != FenceAllHosts {
 			return false, err
 		}

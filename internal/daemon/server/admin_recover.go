@@ -56,6 +56,9 @@ func (s *server) GrantTrust(ctx context.Context, request *connect.Request[wqkvv1
 	switch {
 	case errors.Is(err, node.ErrUnfencedHost):
 		return nil, newError(connect.CodeFailedPrecondition, "%w; reboot or power off the earlier machine of this and every other cloned or moved node, then pass --fenced %s", err, s.config.Name)
+	case errors.Is(err, node.ErrPossibleOriginal):
+		return nil, newError(connect.CodeFailedPrecondition,
+			"%w; if the disk of a node in --fenced was copied, delete the original data directory; delete every image and snapshot taken since a node stopped; then add --no-images", err)
 	case errors.Is(err, node.ErrUnconfirmedReboot):
 		return nil, newError(connect.CodeFailedPrecondition, "%w; power off the original of every cloned or moved node in the cluster, also of one that is down, then pass --rebooted", err)
 	case err != nil:

@@ -48,11 +48,12 @@ node cannot tell its machine from an identical clone: power off the original of 
 the cluster, also of one that is down or healthy, then pass --rebooted.
 For a node that has moved, reboot or power off the earlier machine, then name the node in --fenced.
 
-A node that stopped beside dead nodes counts only together with the nodes that were running then, because an
-image of its disk, or the original of a copied one, could later serve with those. If they cannot return, delete
-that original and every image and snapshot that was taken since the node stopped, then pass --no-images.`,
+An image of a disk, or the original of a copied one, can serve again if its node stopped beside dead nodes.
+So such a node counts only together with the nodes that were running then, and from protocol version 6 a node
+in --fenced refuses, since its original may have stopped in that way. To lift both limits, delete the original of
+every copied disk and every image and snapshot that was taken since a node stopped, then pass --no-images.`,
 		Example: `  wqkv recover trust-disks --rebooted
-  wqkv recover trust-disks --rebooted --fenced n1`,
+  wqkv recover trust-disks --rebooted --fenced n1 --no-images`,
 		Args: cobra.NoArgs,
 	}
 	flags := addClientFlags(command)

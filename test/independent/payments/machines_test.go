@@ -149,7 +149,7 @@ func (f *machineFaults) cutPowerAndTrustDisks() {
 	f.requireNoError(cluster.StartNodes(others))
 	time.Sleep(7 * time.Second)
 	// The command fails if no shard waits, or if the votes of the waiting ones are on the minority.
-	_, err := f.RunCommand(f.t.Context(), "recover", "trust-disks", "--rebooted", "--fenced", strings.Join(cluster.ListNames(others), ","))
+	_, err := f.RunCommand(f.t.Context(), "recover", "trust-disks", "--rebooted", "--no-images", "--fenced", strings.Join(cluster.ListNames(others), ","))
 	f.t.Logf("%v: trust-disks returned the error %v", f.getTime(), err)
 	time.Sleep(3 * time.Second)
 	if f.random.IntN(2) == 0 {
