@@ -35,3 +35,22 @@ func TestTimeBoundsOfWrongClockBesideDeadNodesDisagree(t *testing.T) {
 		t.Errorf("the bounds are %+v, expected them to disagree and to start at about %d", bounds, c.getUnixMs())
 	}
 }
+
+// Node 1 still knows the right time, but node 3 would not after a reboot.
+func TestFastClockBesideDeadNodesRefusesHistoryStart(t *testing.T) {
+	t.Parallel()
+	for _, clockError := range []time.Duration{24 * time.Hour, 0, -24 * time.Hour} {
+		c := startCluster(t)
+		c.Put(1, "0")
+		c.nodes[3].clockErrorMs = clockError.Milliseconds()
+		c.Advance(time.Second)
+		if err := c.nodes[1].engine.ReadTimeBounds().CheckHistoryStart(); err != nil {
+			t.Errorf("with all nodes and a clock error of %v, the error is %v, expected none", clockError, err)
+		}
+		c.crash(4, 5)
+		c.Advance(time.Minute)
+		if err := c.nodes[1].engine.ReadTimeBounds().CheckHistoryStart(); (err != nil) != (clockError > 0) {
+			t.Errorf("beside dead nodes and a clock error of %v, the error is %v, expected one only for a fast clock", clockError, err)
+		}
+	}
+}

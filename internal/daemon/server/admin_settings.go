@@ -12,6 +12,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/base/timeutil"
+	"bunting.example/wqkv/internal/core/engine"
 	"bunting.example/wqkv/internal/core/placement"
 	"bunting.example/wqkv/internal/daemon/node"
 )
@@ -42,12 +43,20 @@ func (s *server) SetSettings(ctx context.Context, request *connect.Request[wqkvv
 		if err != nil {
 			return nil, err
 		}
+		if current.HistoryRetention == 0 {
+			if err := now.CheckHistoryStart(); err != nil {
+				return nil, err
+			}
+		}
 		// A later time would delete changes that both retentions keep.
 		next.NoteRetentionEnd(current, now.EarliestMs)
 		return next, nil
 	})
 	if errors.Is(err, node.ErrNoPeerClock) {
 		return nil, connect.NewError(connect.CodeUnavailable, node.ErrNoPeerClock)
+	}
+	if errors.Is(err, engine.ErrFastClock) {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.Unwrap(err))
 	}
 	if err != nil {
 		return nil, err
