@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,5 +58,15 @@ func TestClockOffsetFollowsMajorityOfNodes(t *testing.T) {
 		if (bounds.Lower-testCase.expected.Lower).Abs() > time.Minute || (bounds.Upper-testCase.expected.Upper).Abs() > time.Minute {
 			t.Errorf("%s: the bounds are %v, expected %v", name, bounds, testCase.expected)
 		}
+	}
+}
+
+func TestRestoreNamesClocksThatDisagree(t *testing.T) {
+	if note := (ClockBounds{Lower: time.Hour, Upper: time.Hour + time.Second}).DescribeDisagreement(); note != "" {
+		t.Errorf("clocks that agree have the note %q, expected none", note)
+	}
+	note := ClockBounds{Lower: -3 * time.Second, Upper: 1197 * time.Second}.DescribeDisagreement()
+	if !strings.Contains(note, "differ by 20m0s") || !strings.Contains(note, "19m57s ahead") {
+		t.Errorf("the note is %q, expected the difference 20m0s and the lead 19m57s", note)
 	}
 }

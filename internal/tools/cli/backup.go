@@ -245,7 +245,12 @@ Accounts, default_asset, idempotency keys, history and holds carry over, and the
 		}
 		status := "restored"
 		err = flags.runOnCluster(command.Context(), func(cluster bulk.Cluster) error {
-			options.ClockOffset = backup.MeasureClockBounds(command.Context(), cluster.Router.GetMap(), flags.buildHTTPClient).Upper
+			clockBounds := backup.MeasureClockBounds(command.Context(), cluster.Router.GetMap(), flags.buildHTTPClient)
+			if note := clockBounds.DescribeDisagreement(); note != "" {
+				progress.endLine()
+				command.PrintErrln("note:", note)
+			}
+			options.ClockOffset = clockBounds.Upper
 			_, err := verified.Restore(command.Context(), cluster, options)
 			return err
 		})
