@@ -8,7 +8,7 @@ func init() {
 			testPackage: "tools/cli", testName: "TestCreditWithoutDebitIsNotRepeatedAfterRestore",
 		},
 		mutant{
-			name: "restore_keeps_credited_hold_capturable", file: "tools/backup/fence.go",
+			name: "restore_keeps_credited_hold_capturable", file: "tools/backup/credited_holds.go",
 			original: "return record.LowerExpiresAt(pastExpiresAtMs)", replacement: "return record",
 			testPackage: "tools/cli", testName: "TestCreditedCaptureIsNotRepeatedAfterRestore",
 		},

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"unicode/utf8"
@@ -52,6 +53,14 @@ func (o *Origin) HasIdentityOf(write *Command) bool {
 		return digestIdempotencyKey(o.IdempotencyKey) == write.RequestID
 	}
 	return o.KeyDigest == write.RequestID
+}
+
+// ComputeRequestID returns the request ID of o or the digest of its idempotency key, and zero if it has neither.
+func (o *Origin) ComputeRequestID() RequestID {
+	if len(o.IdempotencyKey) > 0 {
+		return digestIdempotencyKey(o.IdempotencyKey)
+	}
+	return cmp.Or(o.RequestID, o.KeyDigest)
 }
 
 // AppendTo appends the encoding of o.

@@ -6,6 +6,7 @@ package payment
 import (
 	"cmp"
 
+	"bunting.example/wqkv/internal/core/command"
 	"bunting.example/wqkv/internal/core/outcome"
 	"bunting.example/wqkv/internal/core/stateformat"
 )
@@ -113,4 +114,18 @@ func (r *Record) EncodeWithMaxExpiresAt(maxExpiresAtMs int64) []byte {
 	lowered := r.hold
 	lowered.expiresAtMs = min(lowered.expiresAtMs, maxExpiresAtMs)
 	return lowered.appendRecord(nil)
+}
+
+// OpenHold is what relates a hold to the changes of its payees.
+type OpenHold struct {
+	Identity outcome.Identity
+	Origin   command.Origin
+	Legs     []command.Leg
+}
+
+// DescribeHold requires the record of a hold.
+func (r *Record) DescribeHold() OpenHold {
+	first, further, _ := r.decodeLegs()
+	legs, _ := command.DecodeLegs(nil, first, further) // ReadRecord has validated them
+	return OpenHold{Identity: r.Identity, Origin: r.getOrigin(), Legs: legs}
 }

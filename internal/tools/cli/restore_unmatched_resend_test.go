@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -31,7 +32,7 @@ type splitBackup struct {
 	payer, payee string
 }
 
-func startSplitBackup(t *testing.T) *splitBackup {
+func startSplitBackup(t *testing.T, hasAccounts bool) *splitBackup {
 	settings := &wqkvv1.ClusterSettings{ReplicaCount: 5, ShardCount: lateShard}
 	cluster := clustertest.Start(t, devcluster.Config{BinaryPath: os.Args[0], NodeCount: 5, Settings: settings})
 	t.Setenv("WQKV_ENDPOINTS", strings.Join(cluster.ListEndpoints(), ","))
@@ -44,6 +45,13 @@ func startSplitBackup(t *testing.T) *splitBackup {
 		keys[s.source.Router.FindShard([]byte(key))] = key
 	}
 	s.payer, s.payee = keys[1], keys[lateShard]
+	for _, key := range []string{s.payer, s.payee} {
+		if hasAccounts {
+			runCommand(t, exitSuccess, "account", "create", key, "--asset", "USD", "--min-balance=-100")
+		} else {
+			runCommand(t, exitSuccess, "add", key, "0", "--create")
+		}
+	}
 	return s
 }
 
@@ -78,14 +86,7 @@ func (s *splitBackup) requirePayeeBalance(t *testing.T, expected string) {
 func TestCreditWithoutDebitIsNotRepeatedAfterRestore(t *testing.T) {
 	for _, hasAccounts := range []bool{false, true} {
 		t.Run(fmt.Sprint("accounts=", hasAccounts), func(t *testing.T) {
-			s := startSplitBackup(t)
-			for _, key := range []string{s.payer, s.payee} {
-				if hasAccounts {
-					runCommand(t, exitSuccess, "account", "create", key, "--asset", "USD", "--min-balance=-100")
-				} else {
-					runCommand(t, exitSuccess, "add", key, "0", "--create")
-				}
-			}
+			s := startSplitBackup(t, hasAccounts)
 			// The caller's clock is ahead, so the time of the restore does not cover the request ID.
 			sentAt := time.Now().Add(9 * time.Minute)
 			transfers := []client.TransferRequest{
@@ -111,27 +112,47 @@ func TestCreditWithoutDebitIsNotRepeatedAfterRestore(t *testing.T) {
 }
 
 func TestCreditedCaptureIsNotRepeatedAfterRestore(t *testing.T) {
-	s := startSplitBackup(t)
-	sentAt := time.Now()
-	for from, to := range map[string]string{s.payer: s.payee, s.payee: s.payer} {
-		runCommand(t, exitSuccess, "add", from, "100", "--create")
-		_, err := s.store.Hold(t.Context(), client.TransferRequest{From: from, To: to, Amount: 30, HoldTimeout: time.Hour, IdempotencyKey: "order", FirstSentAt: sentAt})
-		failOnError(t, err)
+	for name, test := range map[string]struct {
+		hasAccounts, isHistoryOff bool
+		legCount                  int
+		// keepsOtherHold is whether a hold on the same link, which nobody has captured, still can be.
+		keepsOtherHold bool
+	}{
+		"plain keys":                 {false, false, 1, true},
+		"plain keys without history": {false, true, 1, false},
+		"accounts with two legs":     {true, false, 2, true},
+		"accounts without history":   {true, true, 1, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startSplitBackup(t, test.hasAccounts)
+			if test.isHistoryOff {
+				runCommand(t, exitSuccess, "settings", "set", "history_retention=off", "--confirm")
+			}
+			sentAt := time.Now()
+			legs := slices.Repeat([]client.Leg{{From: s.payer, To: s.payee, Amount: 30 / int64(test.legCount)}}, test.legCount)
+			for _, key := range []string{"captured", "other"} {
+				_, err := s.store.Hold(t.Context(), client.TransferRequest{Legs: legs, MinBalance: -100, HoldTimeout: time.Hour, IdempotencyKey: key, FirstSentAt: sentAt})
+				failOnError(t, err)
+			}
+			capture := client.CaptureRequest{From: s.payer, IdempotencyKey: "captured", FirstSentAt: sentAt, CaptureAll: true}
+			restored := s.restoreAround(t, func() error {
+				_, err := s.store.Capture(t.Context(), capture)
+				return err
+			})
+			expectedBalance := "30"
+			if test.keepsOtherHold {
+				_, err := restored.Capture(t.Context(), client.CaptureRequest{From: s.payer, IdempotencyKey: "other", FirstSentAt: sentAt, CaptureAll: true})
+				failOnError(t, err)
+				expectedBalance = "60"
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second) // the client retries the refusal
+			defer cancel()
+			if _, err := restored.Capture(ctx, capture); err == nil {
+				t.Error("the resend of the Capture applied, expected a refusal")
+			}
+			_, err := restored.Void(t.Context(), client.VoidRequest{From: s.payer, IdempotencyKey: "captured", FirstSentAt: sentAt})
+			failOnError(t, err)
+			s.requirePayeeBalance(t, expectedBalance)
+		})
 	}
-	capture := client.CaptureRequest{From: s.payer, IdempotencyKey: "order", FirstSentAt: sentAt, CaptureAll: true}
-	restored := s.restoreAround(t, func() error {
-		_, err := s.store.Capture(t.Context(), capture)
-		return err
-	})
-	// The hold on the opposite link is unaffected.
-	_, err := restored.Capture(t.Context(), client.CaptureRequest{From: s.payee, IdempotencyKey: "order", FirstSentAt: sentAt, CaptureAll: true})
-	failOnError(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second) // the client retries the refusal
-	defer cancel()
-	if _, err := restored.Capture(ctx, capture); err == nil {
-		t.Error("the resend of the Capture applied, expected a refusal")
-	}
-	_, err = restored.Void(t.Context(), client.VoidRequest{From: s.payer, IdempotencyKey: "order", FirstSentAt: sentAt})
-	failOnError(t, err)
-	s.requirePayeeBalance(t, "100")
 }
