@@ -215,7 +215,7 @@ func (s *simulation) checkProposal(shard *modelShard, action Action) {
 	for _, entry := range action.Table.Members {
 		if index := shard.Table.FindMember(entry.Node); index >= 0 && shard.Ready[index] {
 			readyVotes += entry.Votes
-		} else if entry.Votes > shard.Table.GetVotes(entry.Node) && !action.Table.HasSameQuorums(shard.Table) {
+		} else if votes := shard.Table.GetVotes(entry.Node); entry.Votes > votes && (votes == 0 || !action.Table.HasSameQuorums(shard.Table)) {
 			s.t.Errorf("shard %d: %+v gives votes to a member that is not ready", shard.ID, action)
 		}
 	}
