@@ -17,5 +17,15 @@ func init() {
 			original: "downCount >= limits.minoritySize", replacement: "downCount >= limits.minoritySize-1",
 			testPackage: "core/planner", testName: "TestTwoRebootsBesideTwoDeadMembersBlockNoShard",
 		},
+		{
+			name: "rescaling_adds_penalty", file: "core/planner/history.go",
+			original: "next.SumHeaviestVotes(1) > 1 &&", replacement: "next.SumHeaviestVotes(1) > 3 &&",
+			testPackage: "core/planner", testName: "TestRescalingDoesNotDelayNextDemotion",
+		},
+		{
+			name: "rescaling_is_reversed_beside_absent_member", file: "core/planner/votes.go",
+			original: "return absentCount > 0 &&", replacement: "return absentCount > 1 &&",
+			testPackage: "core/planner", testName: "TestRescalingDoesNotDelayNextDemotion",
+		},
 	}...)
 }

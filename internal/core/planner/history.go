@@ -82,7 +82,11 @@ func (p *Planner) NoteTableChange(id quorum.ShardID, previous, next quorum.Table
 }
 
 // isPenalized is false for a join, and for what an operator causes: a voter that leaves for the map's sake, and a rolling restart.
+// It is also false for a rescaling, which is mandatory, and whose penalty would make the next dead member keep its vote.
 func (p *Planner) isPenalized(previous, next quorum.Table, hasSubstitutes bool) bool {
+	if next.SumHeaviestVotes(1) > 1 && next.HasSameQuorums(previous) {
+		return false
+	}
 	isPenalized := len(next.Members) == len(previous.Members)
 	for _, before := range previous.Members {
 		if (before.Votes == 0) != (next.GetVotes(before.Node) == 0) && p.monitor.GetVerdict(before.Node).FollowsShutdown {

@@ -115,6 +115,8 @@ func (s *shardPlan) planVotes() (action Action, pending bool) {
 			return Action{}, false
 		}
 		level = mandatory
+	case !best.isBetterThan(&current, blocksReboot) && s.isRedundantRescaling(table):
+		return Action{}, false
 	case best.isBetterThan(&current, downVotes) && !s.isOnlyPromotion(table):
 		level = mandatory
 	case best[slowVotes] < current[slowVotes]:
@@ -133,6 +135,13 @@ func (s *shardPlan) planVotes() (action Action, pending bool) {
 		return Action{}, true
 	}
 	return Action{Kind: Reweight, Table: table, Reason: s.explainVotes(table), trigger: s.findTrigger(table)}, true
+}
+
+// isRedundantRescaling reports that table changes no quorum while a member without votes is absent. The next fault
+// would need the rescaled votes again, and the return of that member replaces the table anyway.
+func (s *shardPlan) isRedundantRescaling(table quorum.Table) bool {
+	absentCount := countMembers(s.members, func(m *member) bool { return m.votes == 0 && !m.ready })
+	return absentCount > 0 && !s.view.Manual && table.HasSameQuorums(s.view.Table)
 }
 
 // awaitsJoinerForFastQuorum reports that any other change would delay the move by two slow round trips.

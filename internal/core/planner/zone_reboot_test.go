@@ -72,3 +72,31 @@ func (s *simulation) countBlockingRebootPairs(shard *modelShard) (count int) {
 	}
 	return count
 }
+
+// K466: each rescaling and its reversal counted as a change, so the damping let the next dead member keep its vote.
+func TestRescalingDoesNotDelayNextDemotion(t *testing.T) {
+	for _, pauseCount := range []int{1, 3} {
+		t.Run(fmt.Sprintf("%d pauses", pauseCount), func(t *testing.T) {
+			t.Parallel()
+			s := startSimulation(t, buildNodes(0, 5, 1), placement.Settings{ReplicaCount: 5}, allMechanisms)
+			s.Nodes[4].Dead = true
+			s.runFor(6 * time.Second)
+			for range pauseCount {
+				s.Nodes[3].Paused = true
+				s.runFor(4 * time.Second)
+				s.expectAtMost("reboots that block the shard", 0, s.countBlockingReboots)
+				s.Nodes[3].Paused = false
+				s.runFor(20 * time.Second)
+			}
+			s.expectAtMost("vote changes", 2, getReweightCount)
+			s.Nodes[4].Dead = false
+			s.runFor(20 * time.Second)
+			s.Nodes[2].Dead = true
+			s.runFor(8 * time.Second)
+			s.expectAtMost("pairs of reboots that block the shard", 0, s.countBlockingRebootPairs)
+			s.Nodes[2].Dead = false
+			s.runFor(6 * time.Minute)
+			s.expectIntendedState()
+		})
+	}
+}
