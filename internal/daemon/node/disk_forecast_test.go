@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -59,6 +60,18 @@ func TestForecastEndsTheGrowthOfHistoryAtItsRetention(t *testing.T) {
 		days := window.buildForecast(test.roomGB*gigabyte, 30*day).ComputeDaysUntilFull()
 		if days < test.expectedDays-0.01 || days > test.expectedDays+0.01 {
 			t.Errorf("%s: the forecast is %.2f days, expected %.0f", name, days, test.expectedDays)
+		}
+	}
+}
+
+// K501: a limited node needs more space than the one at which it became limited.
+func TestDiskLimitMessageIncludesHysteresis(t *testing.T) {
+	n := startArchivePair(t, nil).receiver
+	n.config.MinFreeDiskBytes = 1 << 60
+	for wasLimited, minimumMiB := range map[bool]int64{false: 1 << 40, true: 1<<40 + maxDiskHysteresisBytes>>20} {
+		expectedSuffix := fmt.Sprintf("below its minimum of %d MiB", minimumMiB)
+		if _, message := n.measureFreeSpace(0, wasLimited); !strings.HasSuffix(message, expectedSuffix) {
+			t.Errorf("with wasLimited %v the message is %q, expected the suffix %q", wasLimited, message, expectedSuffix)
 		}
 	}
 }

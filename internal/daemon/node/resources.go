@@ -133,8 +133,8 @@ func (n *Node) measureFreeSpace(liveBytes int64, wasLimited bool) (space engine.
 	switch {
 	case liveBytes > maxLiveBytes:
 		limitMessage = fmt.Sprintf("node %s uses %d MiB of memory, near its limit of %d MiB", n.config.Name, liveBytes>>20, n.config.MemoryLimitBytes>>20)
-	case diskErr == nil && freeDiskBytes < minFreeBytes:
-		limitMessage = fmt.Sprintf("node %s has %d MiB of free disk space, below its minimum of %d MiB", n.config.Name, freeDiskBytes>>20, n.GetDiskLimitBytes()>>20)
+	case diskErr == nil && freeDiskBytes < minFreeBytes: // the minimum is rounded up, so that the two figures differ
+		limitMessage = fmt.Sprintf("node %s has %d MiB of free disk space, below its minimum of %d MiB", n.config.Name, freeDiskBytes>>20, (minFreeBytes+1<<20-1)>>20)
 	case inodeErr == nil && inodeCount < minInodeCount:
 		space.DiskBytes = 0
 		limitMessage = fmt.Sprintf("node %s has %d free inodes on its disk, below its minimum of %d", n.config.Name, inodeCount, minInodeCount)
