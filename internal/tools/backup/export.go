@@ -25,7 +25,7 @@ type ExportSummary struct {
 	heldByKey bulk.Sums
 }
 
-// RowVisitor must not retain its arguments.
+// RowVisitor must not retain its arguments. Its calls never overlap.
 type RowVisitor = func(key, value []byte) error
 
 // VisitRows calls visit with each key that starts with prefix, in hash order.
@@ -41,34 +41,41 @@ func (s *Source) VisitRowsAndAccounts(ctx context.Context, prefix string, progre
 		summary.RowCount++
 		return visit(key, value)
 	}
+	visitRecord := func(record kv.Record) error {
+		if record.Amount != 0 {
+			summary.heldByKey.AddAmount(string(record.From), record.Amount)
+		}
+		key, account, isAccount := record.GetAccount()
+		if !isAccount {
+			return nil
+		}
+		summary.AccountCount++
+		return visitAccount(key, account.AppendTo(nil))
+	}
 	err := s.withSnapshot(ctx, func(taken *snapshot) error {
 		summary.Consistency = taken.getConsistency()
-		for index := range shards {
-			progress("exporting", float64(index)/float64(len(shards)))
-			shards[index] = shardContent{}
+		progress("exporting", 0)
+		order := newShardOrder(len(shards))
+		// A shard that waits for its predecessors stalls its stream, so large ones are read one at a time.
+		return s.newShardWindow(1).runReads(ctx, len(shards), func(ctx context.Context, index int) (int, error) {
 			reader := shardReader{Source: s, snapshot: taken, index: index, rowPrefix: &prefix}
-			records, err := reader.visitShardRows(ctx, &shards[index], visitRow)
+			records, err := reader.visitShardRows(ctx, order, &shards[index], visitRow)
 			if err != nil {
-				return err
+				return 0, err
 			}
 			for _, record := range records {
-				if record.Amount != 0 {
-					summary.heldByKey.AddAmount(string(record.From), record.Amount)
-				}
-				if key, account, ok := record.GetAccount(); ok {
-					summary.AccountCount++
-					if err := visitAccount(key, account.AppendTo(nil)); err != nil {
-						return err
-					}
+				if err := visitRecord(record); err != nil {
+					return 0, err
 				}
 			}
-		}
-		return nil
+			progress("exporting", float64(index+1)/float64(len(shards)))
+			order.finishShard(index)
+			return reader.sizeBytes, nil
+		})
 	})
 	if err != nil {
 		return summary, err
 	}
-	progress("exporting", 1)
 	summary.Cursor = formatCursor(s.getMap(), shards)
 	joined, err := joinShards(shards, prefix, s.getMap().DefaultAsset)
 	summary.Totals = joined.totals
@@ -79,14 +86,41 @@ func (s *Source) VisitRowsAndAccounts(ctx context.Context, prefix string, progre
 	return summary, err
 }
 
-// visitShardRows visits each row once, and returns the shard's records.
-func (r *shardReader) visitShardRows(ctx context.Context, content *shardContent, visit RowVisitor) (records []kv.Record, err error) {
+// shardOrder serializes the output of concurrent reads. Element i is closed once all shards before index i have finished.
+type shardOrder []chan struct{}
+
+func newShardOrder(shardCount int) shardOrder {
+	order := make(shardOrder, shardCount+1)
+	for index := range order {
+		order[index] = make(chan struct{})
+	}
+	close(order[0])
+	return order
+}
+
+func (o shardOrder) waitForPredecessors(ctx context.Context, index int) error {
+	select {
+	case <-o[index]:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// finishShard must follow waitForPredecessors.
+func (o shardOrder) finishShard(index int) { close(o[index+1]) }
+
+// visitShardRows visits each row once, and returns the shard's records. A stream has at least one part, so it succeeds only after the shard's predecessors.
+func (r *shardReader) visitShardRows(ctx context.Context, order shardOrder, content *shardContent, visit RowVisitor) (records []kv.Record, err error) {
 	var cursor rowCursor
 	err = r.readShard(ctx, func(stream func(partVisitor) error) error {
 		// Without a snapshot a retry reads a later state, and the feed must also cover the rows of the first.
 		*content = shardContent{history: content.history}
 		records = nil
 		return stream(func(part *wqkvv1.ShardPart) error {
+			if err := order.waitForPredecessors(ctx, r.index); err != nil {
+				return err
+			}
 			for _, entry := range part.Entries {
 				if !cursor.advanceTo(entry.Key) {
 					continue

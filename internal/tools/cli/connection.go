@@ -22,6 +22,7 @@ import (
 	"bunting.example/wqkv/internal/network/identity"
 	"bunting.example/wqkv/internal/network/security"
 	"bunting.example/wqkv/internal/network/transport"
+	"bunting.example/wqkv/internal/tools/backup"
 	"bunting.example/wqkv/internal/tools/devcluster"
 )
 
@@ -71,7 +72,10 @@ func addClientFlags(command *cobra.Command) *clientFlags {
 		if f.tlsConfig, err = security.LoadClientConfig(files); err != nil {
 			return err
 		}
-		f.httpClient = &http.Client{Transport: &http.Transport{DialContext: transport.DialHTTP, TLSClientConfig: f.tlsConfig, IdleConnTimeout: time.Minute}}
+		f.httpClient = &http.Client{Transport: &http.Transport{
+			DialContext: transport.DialHTTP, TLSClientConfig: f.tlsConfig, IdleConnTimeout: time.Minute,
+			MaxIdleConnsPerHost: backup.MaxDownloadCount, // with fewer, concurrent reads of small shards would repeat their handshakes
+		}}
 		f.endpoints, err = f.normalizeEndpoints(f.endpoints)
 		return err
 	}
