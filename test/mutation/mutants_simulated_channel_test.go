@@ -42,6 +42,10 @@ func init() {
 		original: "return state.pathAllowance", replacement: "return 0",
 		testPackage: "testsupport/sim", testName: "TestFirstPaymentsToSlowCellSucceed",
 	}, mutant{
+		name: "ended_delay_excuses_silence", file: "router/core/connection.go",
+		original: "c.lowerStaleReadLatency(sample.write, now)", replacement: "",
+		testPackage: "router/core", testName: "TestWriteLowersRoundTripAfterDelayEnds",
+	}, mutant{
 		name: "links_have_no_limit", file: "core/shard/payments.go",
 		original: " || s.exceedsLinkLimit(write)", replacement: "",
 		testPackage: "core/engine", testName: "TestPaymentsBeyondLinkLimitCollectVotes",

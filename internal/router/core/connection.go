@@ -132,6 +132,7 @@ func (c *Connection) ReceiveFrame(frame []byte, now time.Duration) error {
 	}
 	c.readLatency.add(sample.read)
 	if sample.write > 0 {
+		c.lowerStaleReadLatency(sample.write, now)
 		r.writeMargin.addFrame(min(silence, sample.longestWrite) > c.getWriteSilenceLimit())
 	}
 	c.writeLatency.add(sample.write)

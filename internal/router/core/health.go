@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"bunting.example/wqkv/internal/core/admission"
 	"bunting.example/wqkv/internal/core/command"
 )
 
@@ -150,6 +151,15 @@ func (h *connectionHealth) notePingResponse(now time.Duration) {
 	}
 	h.pingAnsweredAt.Store(now)
 	h.pingSentAt.Store(0)
+}
+
+// lowerStaleReadLatency takes the write sample of a frame. If most nodes were slow at once, none is degraded, so no ping
+// replaces its read latency. Without reads that would stay for good, and delay every reaction to the node's silence.
+func (h *connectionHealth) lowerStaleReadLatency(writeSample, now time.Duration) {
+	roundTrip := 2 * writeSample // the sample of a write with two commits is half of its duration
+	if now-h.readAnsweredAt.Load() > admission.Interval && h.readLatency.Load() > slowLatencyFactor*roundTrip+slowLatencyMargin {
+		h.readLatency.Store(roundTrip)
+	}
 }
 
 // confirmAlive reports whether the node sent a frame recently, and pings it if not.
