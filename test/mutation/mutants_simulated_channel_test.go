@@ -46,6 +46,10 @@ func init() {
 		original: "c.lowerStaleReadLatency(sample.write, now)", replacement: "",
 		testPackage: "router/core", testName: "TestWriteLowersRoundTripAfterDelayEnds",
 	}, mutant{
+		name: "credit_among_slow_nodes_takes_detour", file: "router/core/detour.go",
+		original: "waited > r.getDetourDelay()", replacement: "waited > relayDelay",
+		testPackage: "router/core", testName: "TestCreditAmongSlowNodesTakesNoDetour",
+	}, mutant{
 		name: "links_have_no_limit", file: "core/shard/payments.go",
 		original: " || s.exceedsLinkLimit(write)", replacement: "",
 		testPackage: "core/engine", testName: "TestPaymentsBeyondLinkLimitCollectVotes",

@@ -14,6 +14,9 @@ import (
 // maxDetourAttempts leaves most of an operation's attempts for the destination.
 const maxDetourAttempts = 3
 
+// detourRoundTripCount exceeds the two round trips of a credit: one to the leader, and one for its commit.
+const detourRoundTripCount = 3
+
 // routeDetour is a route's relay for credits.
 type routeDetour struct {
 	relay    *Session
@@ -35,6 +38,14 @@ func (r *route) isCutOff(now time.Duration) bool {
 	})
 }
 
+// getDetourDelay allows for the round trips of a write if the leader is as fast as the other nodes, and so as any relay.
+func (r *route) getDetourDelay() time.Duration {
+	if !r.leader.isHealthy() {
+		return relayDelay
+	}
+	return relayDelay + detourRoundTripCount*r.leader.getRoundTrip()
+}
+
 func (op *operation) needsDetour(now time.Duration) bool {
 	r := op.route
 	if !op.canRelay || op.creditSource == 0 || op.isDelayedByOverload(now) {
@@ -44,7 +55,7 @@ func (op *operation) needsDetour(now time.Duration) bool {
 	if now-r.detour.answeredAt > detourLifetime && op.mayAwaitQuorum(waited, now) {
 		return false
 	}
-	return waited > relayDelay || now-r.detour.answeredAt < relayDelay || r.leader.unreachableSince.Load() != 0 && r.isCutOff(now)
+	return waited > r.getDetourDelay() || now-r.detour.answeredAt < relayDelay || r.leader.unreachableSince.Load() != 0 && r.isCutOff(now)
 }
 
 // addDetour starts a detour if one is due, and returns the next wake time, given that of the direct attempts.

@@ -28,3 +28,27 @@ func TestWriteLowersRoundTripAfterDelayEnds(t *testing.T) {
 		t.Errorf("the round trip after the delay is %v, expected at most %v", roundTrip, expectedRoundTrip)
 	}
 }
+
+func TestCreditAmongSlowNodesTakesNoDetour(t *testing.T) {
+	const roundTrip = 1600 * time.Millisecond
+	f := newFixture(t)
+	relayedCount := 0
+	for _, link := range f.links {
+		link.latency = roundTrip
+		link.conn.readLatency.Store(roundTrip)
+		link.answer = func(request *command.SessionRequest) *command.Result {
+			if request.Flags&command.SessionRelay != 0 {
+				relayedCount++
+			}
+			return &command.Result{}
+		}
+	}
+	credit := buildRequest(command.Credit)
+	credit.Credit.Delivery.Peer = testShard
+	status := command.StatusUnknown
+	f.core.Submit(testShard, credit, Options{Timeout: 5 * time.Second, CanRelay: true, IsOverdue: true}, f.now, func(result *command.Result) { status = result.Status })
+	f.runFor(2 * roundTrip)
+	if status != command.StatusOK || relayedCount != 0 {
+		t.Errorf("the credit has status %v after %d relayed attempts, expected ok and 0", status, relayedCount)
+	}
+}
