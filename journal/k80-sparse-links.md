@@ -59,3 +59,6 @@ and for a payee that has both another asset and no room: the link names the asse
 **Limits.** Links from before version 6 stay. The leader judges by its applied state and its own memory, so unapplied transfers can exceed the limit, as can one whose balance suffices only when it is applied.
 
 **Tests.** `link_limit_test.go` in package `engine`, with a mutant. Every other ledger seed of the simulator has room for at most two links per shard.
+
+**Review.** An independent model-run test crossed the limit with clients of both releases, unequal memory limits, kills, pauses, a backup and a restore, and found no wrong answer.
+It replaced the expected failure, which demanded no state per pair at all, with one for the bound itself. On five nodes with 128 MiB, 181,611 settled transfers left 12.6 MB, of the 13.4 allowed. At version 5, 130,760 left 21.0 MB.
