@@ -18,6 +18,6 @@ If an overloaded node refused a single step, the whole attempt was released and 
 
 With 4,096 shards, payments waited for up to a second and some failed, with either version. So this review showed no harm, but no gain on real processes either.
 
-**Cost.** With more than 256 shards per node, a round takes more than one round trip, and so needs a longer pause. An interrupted command waits up to 1 s for each such window of releases that gets no answer.
+**Cost.** With more than 256 shards per node, a round takes more than one round trip, and so needs a longer pause: see [K467](k467-step-limit-outlasted-pause.md). An interrupted command waits up to 1 s for each such window of releases that gets no answer.
 
 **Tests.** `TestRefusedStepIsRepeatedWithinItsRound`, `TestStepsInFlightAreBounded` and `TestRenewalBatchesCoverEveryShard`.

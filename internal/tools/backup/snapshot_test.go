@@ -129,3 +129,46 @@ func TestRenewalBatchesCoverEveryShard(t *testing.T) {
 		}
 	}
 }
+
+// K467: with a fixed stepLimit, a round over distant nodes took several round trips, and outlasted the longest pause.
+func TestStepLimitGrowsAfterShortPause(t *testing.T) {
+	const shardCount = 6*maxStepsPerNode + 1
+	var mutex sync.Mutex
+	var firstLeaseID uint64
+	var pendingCalls []*routertest.Call
+	preparedShards := map[quorum.ShardID]bool{}
+	source := startScriptedSource(t, shardCount, router.DefaultMaxInFlight, func(call *routertest.Call, request command.SnapshotRequest) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if request.Pause > 0 && firstLeaseID == 0 {
+			firstLeaseID = request.LeaseID
+		}
+		switch {
+		case request.LeaseID == firstLeaseID:
+			// In the first attempt, the shard changes between the rounds.
+			call.Reply(command.Result{Status: command.StatusOK, Value: command.SnapshotAnswer{Index: 2, ChangeIndex: 2, SavepointIndex: 3}.AppendTo(nil)})
+		case request.Pause > 0:
+			// A later Prepare round gets its replies only once all its steps are in flight.
+			pendingCalls = append(pendingCalls, call)
+			preparedShards[call.Request.Shard] = true
+			if len(preparedShards) == shardCount {
+				for _, pending := range pendingCalls {
+					replyWithSavepoint(pending)
+				}
+				pendingCalls = nil
+			}
+		default:
+			replyWithSavepoint(call)
+		}
+	})
+	source.MaxPause = time.Millisecond
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	taken, err := source.takeSnapshot(ctx)
+	if err != nil {
+		t.Fatalf("takeSnapshot failed with %v, expected all %d steps in flight in the second attempt", err, shardCount)
+	}
+	if taken.consistency != ConsistencySnapshot || taken.stepLimit != shardCount {
+		t.Errorf("the consistency is %q and stepLimit is %d, expected a snapshot and %d", taken.consistency, taken.stepLimit, shardCount)
+	}
+}
