@@ -18,7 +18,7 @@ func init() {
 		{name: "late_write_is_proposed", file: "core/shard/settling.go", original: "admitted.deadline != 0 &&", replacement: "false &&", testName: "TestWriteThatWaitsPastItsDeadlineIsNotProposed"},
 		{name: "probe_weighs_as_scan", file: "core/engine/weight.go", original: "&& request.IsProbe()", replacement: "&& false", testName: "TestProbesWeighAsReads"},
 		{name: "overload_refusal_stalls_link", file: creditLoad, original: "case isOverloadRefusal(status, refusal):", replacement: "case false:", testName: "TestBusyLinkResendsAllOfItsCredits"},
-		{name: "busy_link_is_throttled", file: "core/shard/delivery.go", original: "return s.isLinkStalled(destination) ||", replacement: "return s.isSilentSince(s.deliveries.links.FindEnd(destination).progressAt) ||", testName: "TestBusyLinkResendsAllOfItsCredits"},
+		{name: "busy_link_is_throttled", file: "core/shard/delivery.go", original: "return s.isLinkStalled(destination) ||", replacement: "return s.isSilentSince(destination, s.deliveries.links.FindEnd(destination).progressAt) ||", testName: "TestBusyLinkResendsAllOfItsCredits"},
 		{name: "one_answer_ends_mark", file: "core/admission/in_flight.go", original: "|| f.isMarked && now-f.markedAt < markLifetime", testName: "TestOneUnmarkedAnswerAdmitsNoDebit"},
 		{name: "late_writes_are_not_limited", file: "core/shard/deadlines.go", original: "if s.env.result.Status.IsDefinite() {", replacement: "if false {", testName: "TestLateWritesLimitOnlyThoseWithAShortTimeout"},
 		{name: "iteration_ignores_timeouts", file: queue, original: "q.limit.noteRequest(request.Deadline, now)", testName: "TestLongIterationsShrinkOnlyForShortTimeouts"},
