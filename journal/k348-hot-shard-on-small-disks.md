@@ -13,3 +13,11 @@
 **Cost.** An oversized shard stops up to that much earlier, which is under 0.1% of a terabyte.
 
 **Tests.** `TestOversizedShardRefusesOnlyItsOwnNewData`, and `TestMarginOfLargeShardGrowsByAtMostTheTransientSpace`.
+
+## A merge takes its space twice
+
+On busy CPUs the script still failed in 2 of 14 runs, for 0.2 s. Samples of the disks showed why. The shard stopped with 37 MiB of files and about 30 MiB of room, and a merge then wrote 20 MiB in three parts.
+Each part is listed beside the inputs, so it also raises the merge reserve: the refusals named a minimum of 67 MiB, where 53 remained afterwards.
+
+The margin now has twice the excess, with the same upper bound, since the reserve stops growing at 256 MiB. None of 15 runs failed, and the least free space rose from 63 to 91 MiB.
+The cost is that the shard stops earlier on a disk below about 1 GiB. `TestOversizedShardRefusesOnlyItsOwnNewData` has a case for it, and the room with which a shard of 1 MiB must accept data rose from 1,300 to 2,300 KiB.

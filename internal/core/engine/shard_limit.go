@@ -21,6 +21,9 @@ const (
 	// memory, because only a garbage collection measures it, and the heap can grow by a fifth between two.
 	memoryMarginDivisor = 2
 	diskMarginDivisor   = 8
+	// mergeSpaceFactor is how often a merge's output lowers the free space while it is listed beside its inputs:
+	// once on the disk, and once by raising the disk limit.
+	mergeSpaceFactor = 2
 	// marginHysteresisDivisor enlarges the margin of a shard that is oversized already.
 	marginHysteresisDivisor = 4
 	// maxOversizedShards bounds the list in a frame. With more, the node is simply full.
@@ -94,11 +97,11 @@ func (e *Engine) updateShardLimits() {
 	}
 }
 
-// findOversizedShards adds a shard's excess to its margin, up to transientBytes. On a small disk, the next merge or
-// checkpoint of a stopped shard would otherwise take the room that was kept for the others.
+// findOversizedShards adds mergeSpaceFactor times a shard's excess to its margin, up to transientBytes. On a small disk, the next
+// merge or checkpoint of a stopped shard would otherwise take the room that was kept for the others.
 func (e *Engine) findOversizedShards(freeBytes, marginDivisor, transientBytes int64, measureBytes func(*hostedShard) int64) (oversized []quorum.ShardID) {
 	// This spares a node with room the sorting.
-	isLarge := func(hosted *hostedShard) bool { return measureBytes(hosted) > freeBytes/2 }
+	isLarge := func(hosted *hostedShard) bool { return measureBytes(hosted) > freeBytes/(mergeSpaceFactor+1) }
 	if !slices.ContainsFunc(e.shardList, isLarge) {
 		return nil
 	}
@@ -112,7 +115,7 @@ func (e *Engine) findOversizedShards(freeBytes, marginDivisor, transientBytes in
 	slices.Sort(sizes)
 	for _, hosted := range dataShards {
 		excessBytes := measureBytes(hosted) - oversizeFactor*sizes[(len(sizes)-1)/2]
-		marginBytes := excessBytes/marginDivisor + min(excessBytes, transientBytes)
+		marginBytes := excessBytes/marginDivisor + min(mergeSpaceFactor*excessBytes, transientBytes)
 		if slices.Contains(e.shardLimits.oversized, hosted.GetShard()) {
 			marginBytes += marginBytes / marginHysteresisDivisor
 		}

@@ -64,6 +64,7 @@ func TestOversizedShardRefusesOnlyItsOwnNewData(t *testing.T) {
 		"disk":   {MemoryBytes: ampleBytes, DiskBytes: 100 << 10},
 
 		"disk without room for a checkpoint": {MemoryBytes: ampleBytes, DiskBytes: 1100 << 10, TransientBytes: 256 << 20},
+		"disk without room for a merge":      {MemoryBytes: ampleBytes, DiskBytes: 2100 << 10, TransientBytes: 256 << 20},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startClusterWithLargeShard(t, protocol.Version5)
@@ -100,7 +101,7 @@ func TestLargeShardAcceptsDataWhileItsNodesHaveRoom(t *testing.T) {
 
 func TestMarginOfLargeShardGrowsByAtMostTheTransientSpace(t *testing.T) {
 	c := startClusterWithLargeShard(t, protocol.Version5)
-	for _, space := range []engine.FreeSpace{{DiskBytes: 200 << 10, TransientBytes: 50 << 10}, {DiskBytes: 1300 << 10, TransientBytes: 256 << 20}} {
+	for _, space := range []engine.FreeSpace{{DiskBytes: 200 << 10, TransientBytes: 50 << 10}, {DiskBytes: 2300 << 10, TransientBytes: 256 << 20}} {
 		space.MemoryBytes = ampleBytes
 		c.setFreeSpace(space, allNodes...)
 		c.ExpectStatus(c.submitPutInShard(dataShard, 0, "new"), command.StatusOK)
