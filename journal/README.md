@@ -155,6 +155,7 @@ Bugs:
 - [k463-reboot-beside-dead-zone-of-seven](k463-reboot-beside-dead-zone-of-seven.md): K463. A crash beside a dead zone stopped shards of seven replicas.
 - [k464-join-changed-rule-c](k464-join-changed-rule-c.md): K464. A join by one entry changed rule C, and could hide a write.
 - [k465-two-reboots-beside-two-dead-members](k465-two-reboots-beside-two-dead-members.md): K465. Two reboots beside two dead members stopped shards of seven replicas.
+- [k466-rescaling-used-up-vote-changes](k466-rescaling-used-up-vote-changes.md): K466. Rescaled votes used up a shard's changes.
 
 ## Storage and the state machine
 
@@ -263,6 +264,9 @@ Bugs:
 - [k441-views-encoded-held-postings](k441-views-encoded-held-postings.md): K441. With many open holds, every backup stalled writes.
 - [k480-overdue-step-starts-again](k480-overdue-step-starts-again.md): K480. Each step of a payment among slow nodes ran twice.
 - [k481-first-payments-to-slow-cell](k481-first-payments-to-slow-cell.md): K481. The first payments to a slow cell were refused.
+- [k482-stale-round-trip](k482-stale-round-trip.md): K482. A delay that had ended prolonged the debits for a dead destination.
+- [k483-detours-among-slow-nodes](k483-detours-among-slow-nodes.md): K483. Payments among slow nodes took detours that could not succeed.
+- [k502-probe-ends-before-detour](k502-probe-ends-before-detour.md): K502. A probe ends before its detour starts (open).
 
 ## The archive and history
 
@@ -285,6 +289,7 @@ Bugs:
 - [k314-closed-periods](k314-closed-periods.md): K314. A change is in neither of two adjacent periods.
 - [k442-wrong-minority-dates-changes](k442-wrong-minority-dates-changes.md): K442. One slow clock dated changes in a closed period.
 - [k454-isolated-minority-dates-changes](k454-isolated-minority-dates-changes.md): K454. So did a wrong minority while no other node answered.
+- [k523-fast-clock-dates-start-of-history](k523-fast-clock-dates-start-of-history.md): K523. One fast clock left `retained_since` a year ahead.
 - [k521-slow-clock-dates-start-of-history](k521-slow-clock-dates-start-of-history.md): K521. One slow clock put `retained_since` before unrecorded changes.
 - [k315-write-offs-in-statements](k315-write-offs-in-statements.md): K315. A statement misses a `write_off`, and several share a version.
 - [k341-oversized-tails](k341-oversized-tails.md): K341. A tail grows too large for a file, and stops its shard for good.
@@ -338,6 +343,11 @@ Bugs:
 - [k372-backup-during-moves](k372-backup-during-moves.md): K372. A backup failed while shards moved.
 - [k443-wrong-minority-dates-backup](k443-wrong-minority-dates-backup.md): K443. A minority of wrong clocks dated a backup or a restore.
 - [k453-one-slow-machine-dates-restore](k453-one-slow-machine-dates-restore.md): K453. One slow machine dated a restore that ran on it.
+- [k446-snapshot-steps-in-flight](k446-snapshot-steps-in-flight.md): K446. A snapshot sent a step to every shard at once.
+- [k467-step-limit-outlasted-pause](k467-step-limit-outlasted-pause.md): K467. The bound on a snapshot's steps cost backups their consistency.
+- [k500-export-of-many-shards](k500-export-of-many-shards.md): K500. An export took a round trip for each shard.
+- [k522-resend-repeats-unmatched-credit](k522-resend-repeats-unmatched-credit.md): K522. After the restore of unmatched transfers, a resend credited the payee again.
+- [k524-refused-restore-blames-wrong-clock](k524-refused-restore-blames-wrong-clock.md): K524. A refused restore blamed the wrong clock.
 - [k520-salvage-horizon-before-its-writes](k520-salvage-horizon-before-its-writes.md): K520. After a salvage that missed a shard, a resent transfer was credited twice.
 
 ## Import
@@ -497,6 +507,7 @@ Bugs:
 - [near-the-echo](near-the-echo.md): How far a read is from a bare echo on 63 machines. *(reverted)*
 - [late-generator](late-generator.md): Why the generator was late on CPUs of its own.
 - [saturation-after-admission](saturation-after-admission.md): Saturation and the tail on one machine, after the admission work.
+- [cost-of-the-outage-fixes](cost-of-the-outage-fixes.md): The fixes of outages cost no measurable speed.
 
 ## Membership, upgrades and operation
 
@@ -540,6 +551,10 @@ Bugs:
 - [search-for-lost-files-delays-readiness](search-for-lost-files-delays-readiness.md): The search for lost files kept every member unready.
 - [k424-removal-waits-for-other-member](k424-removal-waits-for-other-member.md): K424. The removal of a node waits for another member.
 - [k457-second-move-drops-a-copy](k457-second-move-drops-a-copy.md): K457. A second move deleted a copy that the first one's successor still lacked.
+- [k470-extra-vote-in-uneven-zones](k470-extra-vote-in-uneven-zones.md): K470, K471. Moves in zones of 3, 2 and 1 replicas.
+- [k472-second-map-releases-former-member](k472-second-map-releases-former-member.md): K472. A second change of the map released a former member too early.
+- [k501-disk-limit-message](k501-disk-limit-message.md): K501. A refusal named free disk space above its minimum.
+- [k514-status-shows-cut-off-view](k514-status-shows-cut-off-view.md): K514. `status` showed the view of an endpoint that was cut off.
 - [k425-inquiries-overload](k425-inquiries-overload.md): K425. Inquiries keep a starved cluster overloaded.
 - [k449-admission-waited-for-silent-member](k449-admission-waited-for-silent-member.md): K449. Beside a paused member of the system shard, `node add` took 36 s.
 - [k512-settings-fail-on-cut-off-endpoint](k512-settings-fail-on-cut-off-endpoint.md): K512. `settings set` failed on an endpoint that was cut off.

@@ -33,6 +33,8 @@ The fix of each ends the case that was found. These cases are outside it, and ha
 | [K452](k530-trusted-early-copy.md#review-of-the-shutdown-intents) | `trust-disks` exits with 0 although no shard serves, and only prints the cause (K532) | The trusted nodes lack the witnesses of a shutdown record or intent |
 | [K453](k453-one-slow-machine-dates-restore.md) | A backup or restore gets a wrong date | Nodes are down, and both the command's machine and most nodes that answer have a wrong clock |
 | [K454](k454-isolated-minority-dates-changes.md) | A change is dated in a closed period | A process has never reached most nodes, and those that answer have wrong clocks |
+| [K523](k523-fast-clock-dates-start-of-history.md) | `retained_since` stays in the future | A shard gets the setting later, while nodes are down and its leader's clock is fast. Only read in the code |
+| [K71](k71-update-starvation.md) | A fast `Update` gets `update_too_slow`, and is not applied | Its process is paused for over 900 ms inside the function, while others change the key |
 | [K344](k344-leader-behind-mtu-black-hole.md) | Large writes fail | Only connections to the node's port drop large packets, and they pass 2 KiB |
 | [K347](k347-full-node-keeps-expired-files.md) | A full node keeps files | It has no state, or has restarted and never saw their tasks |
 | [K349](k349-unavailable-file-stops-merges.md) | Some keyed writes are refused | No member has the lost file's filter in memory, so nothing shows that a write is new |
@@ -49,6 +51,7 @@ The fix of each ends the case that was found. These cases are outside it, and ha
 | K345, a node that is mostly down is never rebuilt | Fixed by [mostly-down nodes](mostly-down-nodes.md) |
 | K375, false statements of the status | Fixed by [the status in an incident](status-in-an-incident.md), as far as that entry lists them |
 | K531, a trusted identical clone loses writes | What remains of [K530](k530-trusted-early-copy.md#what-remains). It has a row and a test |
+| K484, a few payments to a slow cell are refused | What remains of [K481](k481-first-payments-to-slow-cell.md), found by an independent model-run test of that fix. In 7 of 20 runs on a busy host, 1 to 6 payments failed at 100 per second. The cause is unknown. Using the slowest member's round trip while the leader is dialed gave 2 of 12, and was dropped |
 | K348, after [its fix](k348-hot-shard-on-small-disks.md) | Its script failed in one of four runs on a heavily loaded host: all shards refused writes for 1 s, where they had for over 30 s. The cause was not traced, and the row stays |
 
 ## Promises that no design can keep
