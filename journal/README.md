@@ -156,6 +156,7 @@ Bugs:
 - [k464-join-changed-rule-c](k464-join-changed-rule-c.md): K464. A join by one entry changed rule C, and could hide a write.
 - [k465-two-reboots-beside-two-dead-members](k465-two-reboots-beside-two-dead-members.md): K465. Two reboots beside two dead members stopped shards of seven replicas.
 - [k466-rescaling-used-up-vote-changes](k466-rescaling-used-up-vote-changes.md): K466. Rescaled votes used up a shard's changes.
+- [k468-two-crashes-beside-three-dead](k468-two-crashes-beside-three-dead.md): K468. Two crashes beside three dead replicas stop a shard (open).
 
 ## Storage and the state machine
 

@@ -52,7 +52,6 @@ The fix of each ends the case that was found. These cases are outside it, and ha
 | K375, false statements of the status | Fixed by [the status in an incident](status-in-an-incident.md), as far as that entry lists them |
 | K531, a trusted identical clone loses writes | What remains of [K530](k530-trusted-early-copy.md#what-remains). It has a row and a test |
 | K484, a few payments to a slow cell are refused | What remains of [K481](k481-first-payments-to-slow-cell.md), found by an independent model-run test of that fix. In 7 of 20 runs on a busy host, 1 to 6 payments failed at 100 per second. The cause is unknown. Using the slowest member's round trip while the leader is dialed gave 2 of 12, and was dropped |
-| K348, after [its fix](k348-hot-shard-on-small-disks.md) | Its script failed in one of four runs on a heavily loaded host: all shards refused writes for 1 s, where they had for over 30 s. The cause was not traced, and the row stays |
 
 ## Promises that no design can keep
 
