@@ -4,10 +4,14 @@ package backup
 // so no horizon would refuse the resend of that Capture. The restore makes such a hold uncapturable instead.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
+	"time"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/command"
@@ -21,6 +25,29 @@ import (
 // pastExpiresAtMs has passed by any clock. The value 0 would mean a hold without expires_at.
 const pastExpiresAtMs = 1
 
+// UncapturableHold is open in the backup, which may also have the credit of its capture.
+type UncapturableHold struct {
+	// A hold has at most one of RequestID and IdempotencyKey, and neither if it is from before protocol version 5.
+	RequestID                command.RequestID
+	IdempotencyKey, Metadata string
+	Legs                     []*wqkvv1.InDoubtTransfer
+	ExpiresAt                time.Time
+
+	identity outcome.Identity
+}
+
+// newUncapturableHold does not alias open, which would keep a part of a shard file in memory.
+func newUncapturableHold(open payment.OpenHold) *UncapturableHold {
+	hold := &UncapturableHold{
+		RequestID: open.Origin.RequestID, IdempotencyKey: string(open.Origin.IdempotencyKey), Metadata: string(open.Origin.Metadata),
+		ExpiresAt: time.UnixMilli(pastExpiresAtMs), identity: open.Identity,
+	}
+	for _, leg := range open.Legs {
+		hold.Legs = append(hold.Legs, &wqkvv1.InDoubtTransfer{From: string(leg.From), To: string(leg.To), Amount: leg.Amount})
+	}
+	return hold
+}
+
 // legCredit names the credit of one leg of a payment.
 type legCredit struct {
 	requestID            command.RequestID
@@ -32,7 +59,7 @@ type creditSearch struct {
 	backup *Backup
 	// mutex guards the writes to openHolds and backup.creditedHolds. The last hold is added before the first change is checked.
 	mutex     sync.Mutex
-	openHolds map[legCredit][]outcome.Identity
+	openHolds map[legCredit][]*UncapturableHold
 }
 
 // findCreditedHolds sets b.creditedHolds. It reads the shard files and the history again, unless no credit can lack its debit.
@@ -41,8 +68,8 @@ func (b *Backup) findCreditedHolds(ctx context.Context) error {
 	if unmatched == nil || !unmatched.hasCreditsWithoutDebit() && !unmatched.HasUncheckedPayments {
 		return nil
 	}
-	b.creditedHolds = map[outcome.Identity]bool{}
-	search := &creditSearch{backup: b, openHolds: map[legCredit][]outcome.Identity{}}
+	b.creditedHolds = map[outcome.Identity]*UncapturableHold{}
+	search := &creditSearch{backup: b, openHolds: map[legCredit][]*UncapturableHold{}}
 	err := b.visitShards(ctx, "reading the holds", func(index int) error {
 		return b.visitShardRecords(index, func(record kv.Record) error {
 			if open, ok := record.DateHold(b.Manifest.StartedAt.UnixMilli()).GetOpenHold(); ok {
@@ -77,6 +104,7 @@ func (s *creditSearch) addHold(open payment.OpenHold) {
 	defer s.mutex.Unlock()
 	b, unmatched := s.backup, s.backup.Manifest.Unmatched
 	source := command.FindDataShard(open.Identity.KeyHash, len(b.shards))
+	hold := newUncapturableHold(open)
 	requestID := open.Origin.ComputeRequestID()
 	hasLostHistory := b.Manifest.Archive != nil && len(b.Manifest.Archive.LostHistoryFiles) > 0
 	for _, leg := range open.Legs {
@@ -86,9 +114,9 @@ func (s *creditSearch) addHold(open payment.OpenHold) {
 		case destination == source || slices.Contains(unmatched.MissingShards, int(destination)):
 			// The payee's copy is as old as the hold's, or empty.
 		case b.shards[destination-1].history != nil && !hasLostHistory && requestID != command.RequestID{}:
-			s.openHolds[credit] = append(s.openHolds[credit], open.Identity)
+			s.openHolds[credit] = append(s.openHolds[credit], hold)
 		case unmatched.HasUncheckedPayments || unmatched.mayHaveCreditWithoutDebit(source, destination):
-			b.creditedHolds[open.Identity] = true
+			b.creditedHolds[open.Identity] = hold
 		}
 	}
 }
@@ -111,9 +139,9 @@ func (s *creditSearch) checkChange(stored historyfile.Record) error {
 }
 
 func (s *creditSearch) noteCredit(credit legCredit) {
-	for _, identity := range s.openHolds[credit] {
+	for _, hold := range s.openHolds[credit] {
 		s.mutex.Lock()
-		s.backup.creditedHolds[identity] = true
+		s.backup.creditedHolds[hold.identity] = hold
 		s.mutex.Unlock()
 	}
 }
@@ -123,10 +151,17 @@ func (b *Backup) limitCapture(record kv.Record) kv.Record {
 	if len(b.creditedHolds) == 0 {
 		return record
 	}
-	if open, ok := record.GetOpenHold(); !ok || !b.creditedHolds[open.Identity] {
+	if open, ok := record.GetOpenHold(); !ok || b.creditedHolds[open.Identity] == nil {
 		return record
 	}
 	return record.LowerExpiresAt(pastExpiresAtMs)
+}
+
+// listUncapturableHolds returns b.creditedHolds in the order of their first payers.
+func (b *Backup) listUncapturableHolds() []*UncapturableHold {
+	return slices.SortedFunc(maps.Values(b.creditedHolds), func(left, right *UncapturableHold) int {
+		return cmp.Or(strings.Compare(left.Legs[0].From, right.Legs[0].From), cmp.Compare(left.identity.Hash, right.identity.Hash))
+	})
 }
 
 // DescribeUncapturableHolds returns a note if limitCapture changes a hold, and otherwise "".
@@ -135,5 +170,5 @@ func (b *Backup) DescribeUncapturableHolds() string {
 		return ""
 	}
 	return fmt.Sprintf("the backup has %d holds as open although it may have the credit of their capture, so they get the expires_at %s and cannot be captured: "+
-		"void each, and reconcile its payers and payees", len(b.creditedHolds), formatTime(pastExpiresAtMs))
+		"the result lists them. Before clients start, void each, and reconcile its payers and payees", len(b.creditedHolds), formatTime(pastExpiresAtMs))
 }

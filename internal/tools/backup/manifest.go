@@ -63,6 +63,8 @@ type Manifest struct {
 	InDoubt              []*wqkvv1.InDoubtTransfer `json:"-"`
 	// WrittenOff is stored in the shard files.
 	WrittenOff []*wqkvv1.InDoubtTransfer `json:"-"`
+	// UncapturableHolds is not stored. Only Open sets it.
+	UncapturableHolds []*UncapturableHold `json:"-"`
 	// Traffic is not stored. Only Create sets it.
 	Traffic *ArchiveTraffic `json:"-"`
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
+	"bunting.example/wqkv/client"
 	"bunting.example/wqkv/internal/network/transport"
 	"bunting.example/wqkv/internal/tools/backup"
 	"bunting.example/wqkv/internal/tools/bulk"
@@ -38,6 +39,8 @@ type backupResult struct {
 	Archive *archiveResult `json:"archive,omitempty"`
 	// Cursor is absent while history is off, and after a restore, whose cluster does not accept it.
 	Cursor string `json:"cursor,omitempty"`
+	// UncapturableHolds is only in the result of a restore.
+	UncapturableHolds []jsonHold `json:"uncapturable_holds,omitempty"`
 }
 
 type archiveResult struct {
@@ -86,10 +89,27 @@ func convertTransfers(transfers []*wqkvv1.InDoubtTransfer) (converted []doubtedT
 	return converted
 }
 
+// convertUncapturableHold returns what ListHolds returns for the first payer of hold after the restore.
+func convertUncapturableHold(hold *backup.UncapturableHold) client.OpenHold {
+	converted := client.OpenHold{
+		From: hold.Legs[0].From, RequestID: client.RequestID(hold.RequestID), IdempotencyKey: hold.IdempotencyKey, ExpiresAt: hold.ExpiresAt, Metadata: hold.Metadata,
+	}
+	for _, leg := range hold.Legs {
+		converted.Legs = append(converted.Legs, client.Leg{From: leg.From, To: leg.To, Amount: leg.Amount})
+		if leg.From == converted.From {
+			converted.Amount += leg.Amount
+		}
+	}
+	return converted
+}
+
 func printBackupResult(command *cobra.Command, status string, manifest *backup.Manifest, incompleteShards ...int) error {
 	result := backupResult{
 		status, manifest.Checksum, manifest.CountKeys(), manifest.StartedAt, manifest.FinishedAt, cmp.Or(manifest.Consistency, backup.ConsistencyNone), manifest.Totals, manifest.Unmatched,
-		convertTransfers(manifest.InDoubt), convertTransfers(manifest.WrittenOff), incompleteShards, nil, manifest.Cursor,
+		convertTransfers(manifest.InDoubt), convertTransfers(manifest.WrittenOff), incompleteShards, nil, manifest.Cursor, nil,
+	}
+	for _, hold := range manifest.UncapturableHolds {
+		result.UncapturableHolds = append(result.UncapturableHolds, buildJSONHold(convertUncapturableHold(hold)))
 	}
 	if manifest.Archive != nil {
 		result.Archive = &archiveResult{manifest.Archive, manifest.Traffic}
@@ -110,6 +130,12 @@ func printBackupResult(command *cobra.Command, status string, manifest *backup.M
 		if len(result.WrittenOff) > 0 {
 			fmt.Fprintf(output, "written off by reset-links, not acknowledged:\t%d\n", len(result.WrittenOff))
 			printTransfers(output, result.WrittenOff)
+		}
+		if len(manifest.UncapturableHolds) > 0 {
+			fmt.Fprintf(output, "holds that cannot be captured:\t%d\n\n%s\n", len(manifest.UncapturableHolds), holdTableHeader)
+		}
+		for _, hold := range manifest.UncapturableHolds {
+			printHoldRow(output, convertUncapturableHold(hold))
 		}
 	})
 }

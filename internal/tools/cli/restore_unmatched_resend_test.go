@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -30,6 +31,9 @@ type splitBackup struct {
 	source       *backup.Source
 	store        *client.Client
 	payer, payee string
+	// directory and restoreResult are set by restoreAround.
+	directory     string
+	restoreResult backupResult
 }
 
 func startSplitBackup(t *testing.T, hasAccounts bool) *splitBackup {
@@ -59,8 +63,9 @@ func startSplitBackup(t *testing.T, hasAccounts bool) *splitBackup {
 func (s *splitBackup) restoreAround(t *testing.T, sendPayments func() error) *client.Client {
 	var downloadCount atomic.Int64
 	var paymentError error
-	paid, directory := make(chan struct{}), t.TempDir()
-	_, err := backup.Create(t.Context(), s.source, directory, func(phase string, fraction float64) {
+	paid := make(chan struct{})
+	s.directory = t.TempDir()
+	_, err := backup.Create(t.Context(), s.source, s.directory, func(phase string, fraction float64) {
 		if phase != "backing up" || fraction == 0 {
 			return
 		}
@@ -74,13 +79,34 @@ func (s *splitBackup) restoreAround(t *testing.T, sendPayments func() error) *cl
 	failOnError(t, paymentError)
 	failOnError(t, s.cluster.Stop())
 	target := startRestoreTarget(t)
-	runCommand(t, exitSuccess, "restore", directory, "--accept-unmatched")
+	s.restoreResult = runJSONCommand[backupResult](t, exitSuccess, "restore", s.directory, "--accept-unmatched")
 	return openBackupTestClient(t, target)
 }
 
 func (s *splitBackup) requirePayeeBalance(t *testing.T, expected string) {
 	t.Helper()
 	requireSubstring(t, runCommand(t, exitSuccess, "export", "--prefix", s.payee).stdout, s.payee+","+expected+",")
+}
+
+// requireListedHolds compares the result of the restore with the payer's holds that have expired.
+func (s *splitBackup) requireListedHolds(t *testing.T, restored *client.Client) {
+	t.Helper()
+	page, err := restored.ListHolds(t.Context(), client.ListHoldsRequest{Key: s.payer})
+	failOnError(t, err)
+	expected, listed := map[string]jsonHold{}, map[string]jsonHold{}
+	for _, hold := range page.Holds {
+		if hold.ExpiresAt.Year() <= 1970 {
+			expected[hold.IdempotencyKey] = buildJSONHold(hold)
+		}
+	}
+	for _, hold := range s.restoreResult.UncapturableHolds {
+		listed[hold.IdempotencyKey] = hold
+	}
+	if _, ok := listed["captured"]; !ok || !reflect.DeepEqual(listed, expected) {
+		t.Errorf("uncapturable_holds is %+v, expected %+v, which must include the key \"captured\"", listed, expected)
+	}
+	table := runCommand(t, exitSuccess, "restore", s.directory, "--accept-unmatched", "--dry-run").stdout
+	requireSubstring(t, strings.Join(strings.Fields(table), " "), s.payer+" captured 30 "+s.payee)
 }
 
 func TestCreditWithoutDebitIsNotRepeatedAfterRestore(t *testing.T) {
@@ -139,6 +165,7 @@ func TestCreditedCaptureIsNotRepeatedAfterRestore(t *testing.T) {
 				_, err := s.store.Capture(t.Context(), capture)
 				return err
 			})
+			s.requireListedHolds(t, restored)
 			expectedBalance := "30"
 			if test.keepsOtherHold {
 				_, err := restored.Capture(t.Context(), client.CaptureRequest{From: s.payer, IdempotencyKey: "other", FirstSentAt: sentAt, CaptureAll: true})
