@@ -12,5 +12,10 @@ func init() {
 			original: "return record.LowerExpiresAt(pastExpiresAtMs)", replacement: "return record",
 			testPackage: "tools/cli", testName: "TestCreditedCaptureIsNotRepeatedAfterRestore",
 		},
+		mutant{
+			name: "restore_trusts_history_after_credit", file: "tools/backup/credited_holds.go",
+			original: " && payeeHistory.RetainedSinceMs <= b.Manifest.StartedAt.UnixMilli()", replacement: "",
+			testPackage: "tools/cli", testName: "TestCreditedCaptureIsNotRepeatedAfterRestore",
+		},
 	)
 }

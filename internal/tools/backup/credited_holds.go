@@ -20,6 +20,7 @@ import (
 	"bunting.example/wqkv/internal/core/kv"
 	"bunting.example/wqkv/internal/core/outcome"
 	"bunting.example/wqkv/internal/core/payment"
+	"bunting.example/wqkv/internal/core/quorum"
 )
 
 // pastExpiresAtMs has passed by any clock. The value 0 would mean a hold without expires_at.
@@ -106,19 +107,28 @@ func (s *creditSearch) addHold(open payment.OpenHold) {
 	source := command.FindDataShard(open.Identity.KeyHash, len(b.shards))
 	hold := newUncapturableHold(open)
 	requestID := open.Origin.ComputeRequestID()
-	hasLostHistory := b.Manifest.Archive != nil && len(b.Manifest.Archive.LostHistoryFiles) > 0
 	for _, leg := range open.Legs {
 		credit := legCredit{requestID, command.HashKey(leg.From), command.HashKey(leg.To)}
 		destination := command.FindDataShard(credit.payeeHash, len(b.shards))
 		switch {
 		case destination == source || slices.Contains(unmatched.MissingShards, int(destination)):
 			// The payee's copy is as old as the hold's, or empty.
-		case b.shards[destination-1].history != nil && !hasLostHistory && requestID != command.RequestID{}:
+		case b.hasHistorySinceCopy(source, destination) && requestID != command.RequestID{}:
 			s.openHolds[credit] = append(s.openHolds[credit], hold)
 		case unmatched.HasUncheckedPayments || unmatched.mayHaveCreditWithoutDebit(source, destination):
 			b.creditedHolds[open.Identity] = hold
 		}
 	}
+}
+
+// hasHistorySinceCopy reports whether the history of destination has every change that followed the copy of source.
+func (b *Backup) hasHistorySinceCopy(source, destination quorum.ShardID) bool {
+	if b.Manifest.Archive != nil && len(b.Manifest.Archive.LostHistoryFiles) > 0 {
+		return false
+	}
+	// A salvage can copy a replica that is older than StartedAt. One without history may precede the start of the destination's.
+	payeeHistory := b.shards[destination-1].history
+	return b.shards[source-1].history != nil && payeeHistory != nil && payeeHistory.RetainedSinceMs <= b.Manifest.StartedAt.UnixMilli()
 }
 
 func (s *creditSearch) checkChange(stored historyfile.Record) error {

@@ -109,6 +109,17 @@ func (s *splitBackup) requireListedHolds(t *testing.T, restored *client.Client) 
 	requireSubstring(t, strings.Join(strings.Fields(table), " "), s.payer+" captured 30 "+s.payee)
 }
 
+// restartHistory returns its error, since it runs outside the test's goroutine.
+func restartHistory(ctx context.Context) error {
+	for _, setting := range []string{"history_retention=off", "history_retention=720h"} {
+		var output strings.Builder
+		if exitCode := Run(ctx, []string{"settings", "set", setting, "--confirm"}, strings.NewReader(""), &output, &output); exitCode != exitSuccess {
+			return fmt.Errorf("settings set %s exited with %d: %s", setting, exitCode, &output)
+		}
+	}
+	return nil
+}
+
 func TestCreditWithoutDebitIsNotRepeatedAfterRestore(t *testing.T) {
 	for _, hasAccounts := range []bool{false, true} {
 		t.Run(fmt.Sprint("accounts=", hasAccounts), func(t *testing.T) {
@@ -143,11 +154,14 @@ func TestCreditedCaptureIsNotRepeatedAfterRestore(t *testing.T) {
 		legCount                  int
 		// keepsOtherHold is whether a hold on the same link, which nobody has captured, still can be.
 		keepsOtherHold bool
+		// restartsHistory turns history off and on after the capture, which deletes the record of its credit.
+		restartsHistory bool
 	}{
-		"plain keys":                 {false, false, 1, true},
-		"plain keys without history": {false, true, 1, false},
-		"accounts with two legs":     {true, false, 2, true},
-		"accounts without history":   {true, true, 1, false},
+		"plain keys":                      {false, false, 1, true, false},
+		"plain keys without history":      {false, true, 1, false, false},
+		"accounts with two legs":          {true, false, 2, true, false},
+		"accounts without history":        {true, true, 1, false, false},
+		"history starts after the credit": {false, false, 1, false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startSplitBackup(t, test.hasAccounts)
@@ -162,8 +176,10 @@ func TestCreditedCaptureIsNotRepeatedAfterRestore(t *testing.T) {
 			}
 			capture := client.CaptureRequest{From: s.payer, IdempotencyKey: "captured", FirstSentAt: sentAt, CaptureAll: true}
 			restored := s.restoreAround(t, func() error {
-				_, err := s.store.Capture(t.Context(), capture)
-				return err
+				if _, err := s.store.Capture(t.Context(), capture); err != nil || !test.restartsHistory {
+					return err
+				}
+				return restartHistory(t.Context())
 			})
 			s.requireListedHolds(t, restored)
 			expectedBalance := "30"
