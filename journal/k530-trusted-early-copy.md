@@ -50,4 +50,4 @@ A second independent model-run test found no lost write in them: none in the mod
 The change of `TestOneWitnessSufficesForFlushMarkerOrTrust` is right. If a witness with an intent may accompany a trusted disk, as that test had expected, the model loses a write with two copies. The test still needs one witness to suffice.
 
 One procedure of `cc1d362a` needs another step. D and E die, and A, B and X lose power. With A, X and D, or X, D and E, `--rebooted` served at that commit. It now needs `--no-images`, as do A, X, D and E.
-The command prints that, but exits with 0 while no shard serves (K532), since the node that runs it does not know the witnesses.
+The command printed that, but exited with 0 while no shard served, which is [K532](k532-trust-without-witnesses.md).

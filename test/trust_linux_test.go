@@ -106,7 +106,10 @@ func TestPlannedRebootBesideDeadVoters(t *testing.T) {
 	second := dataSet{"key", 20, 20}
 	shutDown(second)
 	requireNoError(t, errors.Join(c.KillNodes(witnesses...), c.RestartNodes(ctx, c.Nodes[2:]...)))
-	requireNoError(t, c.runCommand("recover", "trust-disks", "--rebooted"))
+	err := c.runCommand("recover", "trust-disks", "--rebooted")
+	if err == nil || !strings.Contains(err.Error(), "n3 stopped beside dead nodes") || !strings.Contains(err.Error(), "--no-images") {
+		t.Fatalf("trust-disks returned %v, expected a failure that names n3 and --no-images", err)
+	}
 	_ = c.requireReadsRefused(second.getKey(0), 3*time.Second, rebooted)
 	requireNoError(t, c.runCommand("recover", "trust-disks", "--rebooted", "--no-images"))
 	c.verifyData(second)

@@ -4266,6 +4266,8 @@ type TrustDisksResponse struct {
 	WaitingShardCount uint32 `protobuf:"varint,4,opt,name=waiting_shard_count,json=waitingShardCount,proto3" json:"waiting_shard_count,omitempty"`
 	// The nodes with shutdown records or intents. Their trust counts only together with that of the voters that those name.
 	RecordedNodes []string `protobuf:"bytes,184,rep,name=recorded_nodes,json=recordedNodes,proto3" json:"recorded_nodes,omitempty"`
+	// Only in the answer of one node to the node that passed the call on: an entry for each replica with a record or an intent.
+	TrustLimits   []*TrustLimit `protobuf:"bytes,185,rep,name=trust_limits,json=trustLimits,proto3" json:"trust_limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4335,6 +4337,66 @@ func (x *TrustDisksResponse) GetRecordedNodes() []string {
 	return nil
 }
 
+func (x *TrustDisksResponse) GetTrustLimits() []*TrustLimit {
+	if x != nil {
+		return x.TrustLimits
+	}
+	return nil
+}
+
+// TrustLimit names the witnesses of one replica's shutdown record or intent.
+type TrustLimit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Witnesses     []string               `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrustLimit) Reset() {
+	*x = TrustLimit{}
+	mi := &file_wqkv_v1_admin_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustLimit) ProtoMessage() {}
+
+func (x *TrustLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_wqkv_v1_admin_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustLimit.ProtoReflect.Descriptor instead.
+func (*TrustLimit) Descriptor() ([]byte, []int) {
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *TrustLimit) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *TrustLimit) GetWitnesses() []string {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
 type InstallMapRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	EncodedMap []byte                 `protobuf:"bytes,1,opt,name=encoded_map,json=encodedMap,proto3" json:"encoded_map,omitempty"`
@@ -4346,7 +4408,7 @@ type InstallMapRequest struct {
 
 func (x *InstallMapRequest) Reset() {
 	*x = InstallMapRequest{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[49]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4358,7 +4420,7 @@ func (x *InstallMapRequest) String() string {
 func (*InstallMapRequest) ProtoMessage() {}
 
 func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[49]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4371,7 +4433,7 @@ func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapRequest.ProtoReflect.Descriptor instead.
 func (*InstallMapRequest) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *InstallMapRequest) GetEncodedMap() []byte {
@@ -4396,7 +4458,7 @@ type InstallMapResponse struct {
 
 func (x *InstallMapResponse) Reset() {
 	*x = InstallMapResponse{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[50]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4408,7 +4470,7 @@ func (x *InstallMapResponse) String() string {
 func (*InstallMapResponse) ProtoMessage() {}
 
 func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[50]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4421,7 +4483,7 @@ func (x *InstallMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapResponse.ProtoReflect.Descriptor instead.
 func (*InstallMapResponse) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 // PaymentStatus describes the money that is in no key. Amounts stop at the largest int64.
@@ -4447,7 +4509,7 @@ type PaymentStatus struct {
 
 func (x *PaymentStatus) Reset() {
 	*x = PaymentStatus{}
-	mi := &file_wqkv_v1_admin_proto_msgTypes[51]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4459,7 +4521,7 @@ func (x *PaymentStatus) String() string {
 func (*PaymentStatus) ProtoMessage() {}
 
 func (x *PaymentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wqkv_v1_admin_proto_msgTypes[51]
+	mi := &file_wqkv_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4472,7 +4534,7 @@ func (x *PaymentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentStatus.ProtoReflect.Descriptor instead.
 func (*PaymentStatus) Descriptor() ([]byte, []int) {
-	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_wqkv_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *PaymentStatus) GetHoldCount() int64 {
@@ -4928,13 +4990,18 @@ const file_wqkv_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
 	"\tall_nodes\x18\x02 \x01(\bR\ballNodes\x12!\n" +
 	"\ffenced_nodes\x18\x03 \x03(\tR\vfencedNodes\x12\x1a\n" +
-	"\brebooted\x18\x04 \x01(\bR\brebooted\"\xcb\x01\n" +
+	"\brebooted\x18\x04 \x01(\bR\brebooted\"\x84\x02\n" +
 	"\x12TrustDisksResponse\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12+\n" +
 	"\x11unconfirmed_nodes\x18\x02 \x03(\tR\x10unconfirmedNodes\x12\x1a\n" +
 	"\brefusals\x18\x03 \x03(\tR\brefusals\x12.\n" +
 	"\x13waiting_shard_count\x18\x04 \x01(\rR\x11waitingShardCount\x12&\n" +
-	"\x0erecorded_nodes\x18\xb8\x01 \x03(\tR\rrecordedNodes\"\xc8\x01\n" +
+	"\x0erecorded_nodes\x18\xb8\x01 \x03(\tR\rrecordedNodes\x127\n" +
+	"\ftrust_limits\x18\xb9\x01 \x03(\v2\x13.wqkv.v1.TrustLimitR\vtrustLimits\"@\n" +
+	"\n" +
+	"TrustLimit\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
+	"\twitnesses\x18\x02 \x03(\tR\twitnesses\"\xc8\x01\n" +
 	"\x11InstallMapRequest\x12\x1f\n" +
 	"\vencoded_map\x18\x01 \x01(\fR\n" +
 	"encodedMap\x12Q\n" +
@@ -4995,7 +5062,7 @@ func file_wqkv_v1_admin_proto_rawDescGZIP() []byte {
 	return file_wqkv_v1_admin_proto_rawDescData
 }
 
-var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_wqkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*ClusterSettings)(nil),         // 0: wqkv.v1.ClusterSettings
 	(*GetImportGrantsRequest)(nil),  // 1: wqkv.v1.GetImportGrantsRequest
@@ -5046,135 +5113,137 @@ var file_wqkv_v1_admin_proto_goTypes = []any{
 	(*GrantTrustRequest)(nil),       // 46: wqkv.v1.GrantTrustRequest
 	(*TrustDisksRequest)(nil),       // 47: wqkv.v1.TrustDisksRequest
 	(*TrustDisksResponse)(nil),      // 48: wqkv.v1.TrustDisksResponse
-	(*InstallMapRequest)(nil),       // 49: wqkv.v1.InstallMapRequest
-	(*InstallMapResponse)(nil),      // 50: wqkv.v1.InstallMapResponse
-	(*PaymentStatus)(nil),           // 51: wqkv.v1.PaymentStatus
-	nil,                             // 52: wqkv.v1.SetSettingsRequest.ValuesEntry
-	nil,                             // 53: wqkv.v1.InitResponse.OmittedAddressesEntry
-	nil,                             // 54: wqkv.v1.NodeStatus.CountersEntry
-	nil,                             // 55: wqkv.v1.SetFaultRequest.LinkDelaysEntry
-	nil,                             // 56: wqkv.v1.InstallMapRequest.AddressHintsEntry
-	(*durationpb.Duration)(nil),     // 57: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 58: google.protobuf.Timestamp
-	(*ArchiveStatus)(nil),           // 59: wqkv.v1.ArchiveStatus
-	(*IncompleteMember)(nil),        // 60: wqkv.v1.IncompleteMember
-	(*Load)(nil),                    // 61: wqkv.v1.Load
-	(*Event)(nil),                   // 62: wqkv.v1.Event
-	(*UnavailableFile)(nil),         // 63: wqkv.v1.UnavailableFile
-	(*DiskForecast)(nil),            // 64: wqkv.v1.DiskForecast
-	(*RequestRate)(nil),             // 65: wqkv.v1.RequestRate
+	(*TrustLimit)(nil),              // 49: wqkv.v1.TrustLimit
+	(*InstallMapRequest)(nil),       // 50: wqkv.v1.InstallMapRequest
+	(*InstallMapResponse)(nil),      // 51: wqkv.v1.InstallMapResponse
+	(*PaymentStatus)(nil),           // 52: wqkv.v1.PaymentStatus
+	nil,                             // 53: wqkv.v1.SetSettingsRequest.ValuesEntry
+	nil,                             // 54: wqkv.v1.InitResponse.OmittedAddressesEntry
+	nil,                             // 55: wqkv.v1.NodeStatus.CountersEntry
+	nil,                             // 56: wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	nil,                             // 57: wqkv.v1.InstallMapRequest.AddressHintsEntry
+	(*durationpb.Duration)(nil),     // 58: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 59: google.protobuf.Timestamp
+	(*ArchiveStatus)(nil),           // 60: wqkv.v1.ArchiveStatus
+	(*IncompleteMember)(nil),        // 61: wqkv.v1.IncompleteMember
+	(*Load)(nil),                    // 62: wqkv.v1.Load
+	(*Event)(nil),                   // 63: wqkv.v1.Event
+	(*UnavailableFile)(nil),         // 64: wqkv.v1.UnavailableFile
+	(*DiskForecast)(nil),            // 65: wqkv.v1.DiskForecast
+	(*RequestRate)(nil),             // 66: wqkv.v1.RequestRate
 }
 var file_wqkv_v1_admin_proto_depIdxs = []int32{
-	57, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
-	57, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
-	57, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
-	57, // 3: wqkv.v1.ClusterSettings.history_retention:type_name -> google.protobuf.Duration
-	58, // 4: wqkv.v1.ArchiveFileCopy.sent_before:type_name -> google.protobuf.Timestamp
-	58, // 5: wqkv.v1.DropArchiveFileResponse.sent_before:type_name -> google.protobuf.Timestamp
-	52, // 6: wqkv.v1.SetSettingsRequest.values:type_name -> wqkv.v1.SetSettingsRequest.ValuesEntry
+	58, // 0: wqkv.v1.ClusterSettings.request_retention:type_name -> google.protobuf.Duration
+	58, // 1: wqkv.v1.ClusterSettings.rebuild_delay:type_name -> google.protobuf.Duration
+	58, // 2: wqkv.v1.ClusterSettings.idempotency_retention:type_name -> google.protobuf.Duration
+	58, // 3: wqkv.v1.ClusterSettings.history_retention:type_name -> google.protobuf.Duration
+	59, // 4: wqkv.v1.ArchiveFileCopy.sent_before:type_name -> google.protobuf.Timestamp
+	59, // 5: wqkv.v1.DropArchiveFileResponse.sent_before:type_name -> google.protobuf.Timestamp
+	53, // 6: wqkv.v1.SetSettingsRequest.values:type_name -> wqkv.v1.SetSettingsRequest.ValuesEntry
 	9,  // 7: wqkv.v1.SettingList.settings:type_name -> wqkv.v1.Setting
 	0,  // 8: wqkv.v1.InitRequest.settings:type_name -> wqkv.v1.ClusterSettings
 	0,  // 9: wqkv.v1.InitResponse.settings:type_name -> wqkv.v1.ClusterSettings
-	53, // 10: wqkv.v1.InitResponse.omitted_addresses:type_name -> wqkv.v1.InitResponse.OmittedAddressesEntry
+	54, // 10: wqkv.v1.InitResponse.omitted_addresses:type_name -> wqkv.v1.InitResponse.OmittedAddressesEntry
 	26, // 11: wqkv.v1.InitResponse.critical_zones:type_name -> wqkv.v1.CriticalZone
 	15, // 12: wqkv.v1.ShardStatus.members:type_name -> wqkv.v1.Member
 	15, // 13: wqkv.v1.ShardStatus.previous_members:type_name -> wqkv.v1.Member
-	51, // 14: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
-	59, // 15: wqkv.v1.ShardStatus.archive:type_name -> wqkv.v1.ArchiveStatus
-	60, // 16: wqkv.v1.ShardStatus.incomplete_members:type_name -> wqkv.v1.IncompleteMember
+	52, // 14: wqkv.v1.ShardStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	60, // 15: wqkv.v1.ShardStatus.archive:type_name -> wqkv.v1.ArchiveStatus
+	61, // 16: wqkv.v1.ShardStatus.incomplete_members:type_name -> wqkv.v1.IncompleteMember
 	12, // 17: wqkv.v1.NodeStatus.info:type_name -> wqkv.v1.NodeInfo
 	16, // 18: wqkv.v1.NodeStatus.shards:type_name -> wqkv.v1.ShardStatus
 	17, // 19: wqkv.v1.NodeStatus.peers:type_name -> wqkv.v1.PeerHealth
-	54, // 20: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
-	61, // 21: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
-	62, // 22: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
+	55, // 20: wqkv.v1.NodeStatus.counters:type_name -> wqkv.v1.NodeStatus.CountersEntry
+	62, // 21: wqkv.v1.NodeStatus.load:type_name -> wqkv.v1.Load
+	63, // 22: wqkv.v1.NodeStatus.events:type_name -> wqkv.v1.Event
 	18, // 23: wqkv.v1.NodeStatus.suppressions:type_name -> wqkv.v1.Suppression
 	19, // 24: wqkv.v1.NodeStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
-	59, // 25: wqkv.v1.NodeStatus.archive:type_name -> wqkv.v1.ArchiveStatus
-	63, // 26: wqkv.v1.NodeStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
-	64, // 27: wqkv.v1.NodeStatus.disk:type_name -> wqkv.v1.DiskForecast
-	65, // 28: wqkv.v1.NodeStatus.hot_keys:type_name -> wqkv.v1.RequestRate
-	65, // 29: wqkv.v1.NodeStatus.hot_shards:type_name -> wqkv.v1.RequestRate
-	61, // 30: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
+	60, // 25: wqkv.v1.NodeStatus.archive:type_name -> wqkv.v1.ArchiveStatus
+	64, // 26: wqkv.v1.NodeStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
+	65, // 27: wqkv.v1.NodeStatus.disk:type_name -> wqkv.v1.DiskForecast
+	66, // 28: wqkv.v1.NodeStatus.hot_keys:type_name -> wqkv.v1.RequestRate
+	66, // 29: wqkv.v1.NodeStatus.hot_shards:type_name -> wqkv.v1.RequestRate
+	62, // 30: wqkv.v1.NodeSummary.load:type_name -> wqkv.v1.Load
 	18, // 31: wqkv.v1.NodeSummary.suppressions:type_name -> wqkv.v1.Suppression
-	59, // 32: wqkv.v1.NodeSummary.archive:type_name -> wqkv.v1.ArchiveStatus
-	64, // 33: wqkv.v1.NodeSummary.disk:type_name -> wqkv.v1.DiskForecast
+	60, // 32: wqkv.v1.NodeSummary.archive:type_name -> wqkv.v1.ArchiveStatus
+	65, // 33: wqkv.v1.NodeSummary.disk:type_name -> wqkv.v1.DiskForecast
 	0,  // 34: wqkv.v1.ClusterStatus.settings:type_name -> wqkv.v1.ClusterSettings
 	23, // 35: wqkv.v1.ClusterStatus.nodes:type_name -> wqkv.v1.NodeSummary
 	16, // 36: wqkv.v1.ClusterStatus.shards:type_name -> wqkv.v1.ShardStatus
-	61, // 37: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
-	62, // 38: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
-	51, // 39: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
+	62, // 37: wqkv.v1.ClusterStatus.load:type_name -> wqkv.v1.Load
+	63, // 38: wqkv.v1.ClusterStatus.events:type_name -> wqkv.v1.Event
+	52, // 39: wqkv.v1.ClusterStatus.payments:type_name -> wqkv.v1.PaymentStatus
 	19, // 40: wqkv.v1.ClusterStatus.blocked_moves:type_name -> wqkv.v1.BlockedMove
-	59, // 41: wqkv.v1.ClusterStatus.archive:type_name -> wqkv.v1.ArchiveStatus
-	63, // 42: wqkv.v1.ClusterStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
+	60, // 41: wqkv.v1.ClusterStatus.archive:type_name -> wqkv.v1.ArchiveStatus
+	64, // 42: wqkv.v1.ClusterStatus.unavailable_files:type_name -> wqkv.v1.UnavailableFile
 	26, // 43: wqkv.v1.ClusterStatus.critical_zones:type_name -> wqkv.v1.CriticalZone
 	25, // 44: wqkv.v1.ClusterStatus.partitions:type_name -> wqkv.v1.Partition
-	65, // 45: wqkv.v1.ClusterStatus.hot_keys:type_name -> wqkv.v1.RequestRate
-	65, // 46: wqkv.v1.ClusterStatus.hot_shards:type_name -> wqkv.v1.RequestRate
+	66, // 45: wqkv.v1.ClusterStatus.hot_keys:type_name -> wqkv.v1.RequestRate
+	66, // 46: wqkv.v1.ClusterStatus.hot_shards:type_name -> wqkv.v1.RequestRate
 	15, // 47: wqkv.v1.ReweightRequest.members:type_name -> wqkv.v1.Member
 	26, // 48: wqkv.v1.MembershipResponse.critical_zones:type_name -> wqkv.v1.CriticalZone
-	57, // 49: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
-	57, // 50: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
-	55, // 51: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
+	58, // 49: wqkv.v1.SetFaultRequest.network_delay:type_name -> google.protobuf.Duration
+	58, // 50: wqkv.v1.SetFaultRequest.disk_delay:type_name -> google.protobuf.Duration
+	56, // 51: wqkv.v1.SetFaultRequest.link_delays:type_name -> wqkv.v1.SetFaultRequest.LinkDelaysEntry
 	39, // 52: wqkv.v1.SetFaultRequest.stall_duration:type_name -> wqkv.v1.DurationRange
 	39, // 53: wqkv.v1.SetFaultRequest.late_delay:type_name -> wqkv.v1.DurationRange
-	57, // 54: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
-	57, // 55: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
+	58, // 54: wqkv.v1.DurationRange.min:type_name -> google.protobuf.Duration
+	58, // 55: wqkv.v1.DurationRange.max:type_name -> google.protobuf.Duration
 	42, // 56: wqkv.v1.GetShardDigestsResponse.digests:type_name -> wqkv.v1.ShardDigest
-	56, // 57: wqkv.v1.InstallMapRequest.address_hints:type_name -> wqkv.v1.InstallMapRequest.AddressHintsEntry
-	57, // 58: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
-	11, // 59: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
-	13, // 60: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
-	20, // 61: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
-	22, // 62: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
-	27, // 63: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
-	28, // 64: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
-	29, // 65: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
-	30, // 66: wqkv.v1.Admin.AdmitNode:input_type -> wqkv.v1.AdmitNodeRequest
-	32, // 67: wqkv.v1.Admin.IdentifyNode:input_type -> wqkv.v1.IdentifyNodeRequest
-	34, // 68: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
-	35, // 69: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
-	36, // 70: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
-	7,  // 71: wqkv.v1.Admin.GetSettings:input_type -> wqkv.v1.GetSettingsRequest
-	8,  // 72: wqkv.v1.Admin.SetSettings:input_type -> wqkv.v1.SetSettingsRequest
-	1,  // 73: wqkv.v1.Admin.GetImportGrants:input_type -> wqkv.v1.GetImportGrantsRequest
-	38, // 74: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
-	41, // 75: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
-	44, // 76: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
-	46, // 77: wqkv.v1.Admin.GrantTrust:input_type -> wqkv.v1.GrantTrustRequest
-	47, // 78: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
-	3,  // 79: wqkv.v1.Admin.CheckArchiveFile:input_type -> wqkv.v1.CheckArchiveFileRequest
-	5,  // 80: wqkv.v1.Admin.DropArchiveFile:input_type -> wqkv.v1.DropArchiveFileRequest
-	49, // 81: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
-	12, // 82: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
-	14, // 83: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
-	21, // 84: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
-	24, // 85: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
-	16, // 86: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
-	16, // 87: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
-	37, // 88: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
-	31, // 89: wqkv.v1.Admin.AdmitNode:output_type -> wqkv.v1.AdmitNodeResponse
-	33, // 90: wqkv.v1.Admin.IdentifyNode:output_type -> wqkv.v1.IdentifyNodeResponse
-	37, // 91: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
-	37, // 92: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
-	37, // 93: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
-	10, // 94: wqkv.v1.Admin.GetSettings:output_type -> wqkv.v1.SettingList
-	10, // 95: wqkv.v1.Admin.SetSettings:output_type -> wqkv.v1.SettingList
-	2,  // 96: wqkv.v1.Admin.GetImportGrants:output_type -> wqkv.v1.ImportGrants
-	40, // 97: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
-	43, // 98: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
-	45, // 99: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
-	48, // 100: wqkv.v1.Admin.GrantTrust:output_type -> wqkv.v1.TrustDisksResponse
-	48, // 101: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
-	4,  // 102: wqkv.v1.Admin.CheckArchiveFile:output_type -> wqkv.v1.ArchiveFileCopy
-	6,  // 103: wqkv.v1.Admin.DropArchiveFile:output_type -> wqkv.v1.DropArchiveFileResponse
-	50, // 104: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
-	82, // [82:105] is the sub-list for method output_type
-	59, // [59:82] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	49, // 57: wqkv.v1.TrustDisksResponse.trust_limits:type_name -> wqkv.v1.TrustLimit
+	57, // 58: wqkv.v1.InstallMapRequest.address_hints:type_name -> wqkv.v1.InstallMapRequest.AddressHintsEntry
+	58, // 59: wqkv.v1.SetFaultRequest.LinkDelaysEntry.value:type_name -> google.protobuf.Duration
+	11, // 60: wqkv.v1.Admin.GetNodeInfo:input_type -> wqkv.v1.GetNodeInfoRequest
+	13, // 61: wqkv.v1.Admin.Init:input_type -> wqkv.v1.InitRequest
+	20, // 62: wqkv.v1.Admin.GetNodeStatus:input_type -> wqkv.v1.GetNodeStatusRequest
+	22, // 63: wqkv.v1.Admin.GetClusterStatus:input_type -> wqkv.v1.GetClusterStatusRequest
+	27, // 64: wqkv.v1.Admin.ShowShard:input_type -> wqkv.v1.ShowShardRequest
+	28, // 65: wqkv.v1.Admin.Reweight:input_type -> wqkv.v1.ReweightRequest
+	29, // 66: wqkv.v1.Admin.AddNodes:input_type -> wqkv.v1.AddNodesRequest
+	30, // 67: wqkv.v1.Admin.AdmitNode:input_type -> wqkv.v1.AdmitNodeRequest
+	32, // 68: wqkv.v1.Admin.IdentifyNode:input_type -> wqkv.v1.IdentifyNodeRequest
+	34, // 69: wqkv.v1.Admin.DrainNode:input_type -> wqkv.v1.DrainNodeRequest
+	35, // 70: wqkv.v1.Admin.RemoveNode:input_type -> wqkv.v1.RemoveNodeRequest
+	36, // 71: wqkv.v1.Admin.ReplaceNode:input_type -> wqkv.v1.ReplaceNodeRequest
+	7,  // 72: wqkv.v1.Admin.GetSettings:input_type -> wqkv.v1.GetSettingsRequest
+	8,  // 73: wqkv.v1.Admin.SetSettings:input_type -> wqkv.v1.SetSettingsRequest
+	1,  // 74: wqkv.v1.Admin.GetImportGrants:input_type -> wqkv.v1.GetImportGrantsRequest
+	38, // 75: wqkv.v1.Admin.SetFault:input_type -> wqkv.v1.SetFaultRequest
+	41, // 76: wqkv.v1.Admin.GetShardDigests:input_type -> wqkv.v1.GetShardDigestsRequest
+	44, // 77: wqkv.v1.Admin.ClearLostState:input_type -> wqkv.v1.ClearLostStateRequest
+	46, // 78: wqkv.v1.Admin.GrantTrust:input_type -> wqkv.v1.GrantTrustRequest
+	47, // 79: wqkv.v1.Admin.TrustDisks:input_type -> wqkv.v1.TrustDisksRequest
+	3,  // 80: wqkv.v1.Admin.CheckArchiveFile:input_type -> wqkv.v1.CheckArchiveFileRequest
+	5,  // 81: wqkv.v1.Admin.DropArchiveFile:input_type -> wqkv.v1.DropArchiveFileRequest
+	50, // 82: wqkv.v1.Admin.InstallMap:input_type -> wqkv.v1.InstallMapRequest
+	12, // 83: wqkv.v1.Admin.GetNodeInfo:output_type -> wqkv.v1.NodeInfo
+	14, // 84: wqkv.v1.Admin.Init:output_type -> wqkv.v1.InitResponse
+	21, // 85: wqkv.v1.Admin.GetNodeStatus:output_type -> wqkv.v1.NodeStatus
+	24, // 86: wqkv.v1.Admin.GetClusterStatus:output_type -> wqkv.v1.ClusterStatus
+	16, // 87: wqkv.v1.Admin.ShowShard:output_type -> wqkv.v1.ShardStatus
+	16, // 88: wqkv.v1.Admin.Reweight:output_type -> wqkv.v1.ShardStatus
+	37, // 89: wqkv.v1.Admin.AddNodes:output_type -> wqkv.v1.MembershipResponse
+	31, // 90: wqkv.v1.Admin.AdmitNode:output_type -> wqkv.v1.AdmitNodeResponse
+	33, // 91: wqkv.v1.Admin.IdentifyNode:output_type -> wqkv.v1.IdentifyNodeResponse
+	37, // 92: wqkv.v1.Admin.DrainNode:output_type -> wqkv.v1.MembershipResponse
+	37, // 93: wqkv.v1.Admin.RemoveNode:output_type -> wqkv.v1.MembershipResponse
+	37, // 94: wqkv.v1.Admin.ReplaceNode:output_type -> wqkv.v1.MembershipResponse
+	10, // 95: wqkv.v1.Admin.GetSettings:output_type -> wqkv.v1.SettingList
+	10, // 96: wqkv.v1.Admin.SetSettings:output_type -> wqkv.v1.SettingList
+	2,  // 97: wqkv.v1.Admin.GetImportGrants:output_type -> wqkv.v1.ImportGrants
+	40, // 98: wqkv.v1.Admin.SetFault:output_type -> wqkv.v1.SetFaultResponse
+	43, // 99: wqkv.v1.Admin.GetShardDigests:output_type -> wqkv.v1.GetShardDigestsResponse
+	45, // 100: wqkv.v1.Admin.ClearLostState:output_type -> wqkv.v1.ClearLostStateResponse
+	48, // 101: wqkv.v1.Admin.GrantTrust:output_type -> wqkv.v1.TrustDisksResponse
+	48, // 102: wqkv.v1.Admin.TrustDisks:output_type -> wqkv.v1.TrustDisksResponse
+	4,  // 103: wqkv.v1.Admin.CheckArchiveFile:output_type -> wqkv.v1.ArchiveFileCopy
+	6,  // 104: wqkv.v1.Admin.DropArchiveFile:output_type -> wqkv.v1.DropArchiveFileResponse
+	51, // 105: wqkv.v1.Admin.InstallMap:output_type -> wqkv.v1.InstallMapResponse
+	83, // [83:106] is the sub-list for method output_type
+	60, // [60:83] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_wqkv_v1_admin_proto_init() }
@@ -5199,7 +5268,7 @@ func file_wqkv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wqkv_v1_admin_proto_rawDesc), len(file_wqkv_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   57,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -42,8 +42,8 @@ func TestCopyOfDiskWithIntentIsNotTrustedWithoutWitness(t *testing.T) {
 			c.restartProcess(4, 5)
 			c.replaceDisk(3, copied)
 			c.trustDisks(3, 4, 5)
-			if !c.nodes[3].engine.HasLimitedTrust() {
-				t.Error("node 3 does not report its limited trust")
+			if witnesses := c.nodes[3].engine.ListTrustWitnesses(); len(witnesses) != 2 {
+				t.Errorf("node 3 reports the witnesses %v, expected those of 2 shards", witnesses)
 			}
 			c.expectReadsRefused(3)
 			c.expectReadsRefused(4)

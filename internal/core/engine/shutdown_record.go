@@ -107,8 +107,13 @@ func (e *Engine) CountShutdownRecords() (recordCount int) {
 	return recordCount
 }
 
-// HasLimitedTrust reports that a trust command counts for some replica only beside the witnesses of its shutdown record or intent.
-func (e *Engine) HasLimitedTrust() bool {
-	hasIntent := func(hosted *hostedShard) bool { return hosted.HasData() && len(hosted.GetIntentWitnesses()) > 0 }
-	return e.CountShutdownRecords() > 0 || slices.ContainsFunc(e.shardList, hasIntent)
+// ListTrustWitnesses has an entry for each replica whose trust counts only beside the witnesses of its shutdown record or intent.
+func (e *Engine) ListTrustWitnesses() map[quorum.ShardID][]quorum.NodeID {
+	witnesses := map[quorum.ShardID][]quorum.NodeID{}
+	for _, hosted := range e.shardList {
+		if hosted.HasData() && len(hosted.GetTrustWitnesses()) > 0 {
+			witnesses[hosted.id] = slices.Clone(hosted.GetTrustWitnesses())
+		}
+	}
+	return witnesses
 }

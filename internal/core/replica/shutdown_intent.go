@@ -91,6 +91,14 @@ func (r *Replica) GetIntentWitnesses() []quorum.NodeID {
 	return r.disk.intent.witnesses
 }
 
+// GetTrustWitnesses returns the witnesses of the shutdown record, or else of the intent, that limits the trust in the disk.
+func (r *Replica) GetTrustWitnesses() []quorum.NodeID {
+	if len(r.disk.shutdown.witnesses) > 0 {
+		return r.disk.shutdown.witnesses
+	}
+	return r.GetIntentWitnesses()
+}
+
 // addShutdownIntents describes the intents of the trusted members that have no shutdown record.
 func (r *Replica) addShutdownIntents(replies *quorum.Replies) {
 	for index := range r.members.peers {

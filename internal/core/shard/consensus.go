@@ -64,30 +64,30 @@ func (s *Shard) NoteBacklogRead(id uint64, entries []byte) { s.replica.NoteBackl
 
 // Queries.
 
-func (s *Shard) GetShard() quorum.ShardID            { return s.replica.GetShard() }
-func (s *Shard) GetLeader() quorum.NodeID            { return s.replica.GetLeader() }
-func (s *Shard) GetAppliedIndex() uint64             { return s.replica.GetLog().GetAppliedIndex() }
-func (s *Shard) GetPolicy() *shardpolicy.Policy      { return s.replica.GetPolicy() }
-func (s *Shard) ListMembers() []quorum.NodeID        { return s.replica.ListMembers() }
-func (s *Shard) CanChangeTable() bool                { return s.replica.CanChangeTable() }
-func (s *Shard) LacksFastQuorum() bool               { return s.replica.LacksFastQuorum() }
-func (s *Shard) HasData() bool                       { return s.replica.HasData() }
-func (s *Shard) HasCapacity() bool                   { return s.replica.GetPolicy().HasCapacity }
-func (s *Shard) HasCommittedInTerm() bool            { return s.replica.HasCommittedInTerm() }
-func (s *Shard) HasDeferredReplies() bool            { return s.replica.HasDeferredReplies() }
-func (s *Shard) HasRequestedChange() bool            { return s.replica.HasRequestedChange() }
-func (s *Shard) HasShutdownIntent() bool             { return s.replica.HasShutdownIntent() }
-func (s *Shard) GetIntentWitnesses() []quorum.NodeID { return s.replica.GetIntentWitnesses() }
-func (s *Shard) HasShutdownRecord() bool             { return s.replica.HasShutdownRecord() }
-func (s *Shard) HasSuccessor() bool                  { return s.replica.HasSuccessor() }
-func (s *Shard) IsAwaitingData() bool                { return s.replica.IsAwaitingData() }
-func (s *Shard) IsChanging() bool                    { return s.replica.IsChanging() }
-func (s *Shard) IsHalted() bool                      { return s.replica.IsHalted() }
-func (s *Shard) IsLeader() bool                      { return s.replica.IsLeader() }
-func (s *Shard) IsLoading() bool                     { return s.replica.IsLoading() }
-func (s *Shard) IsReady(node quorum.NodeID) bool     { return s.replica.IsReady(node) }
-func (s *Shard) IsRecovering() bool                  { return s.replica.IsRecovering() }
-func (s *Shard) WasHandedOver() bool                 { return s.replica.WasHandedOver() }
+func (s *Shard) GetShard() quorum.ShardID           { return s.replica.GetShard() }
+func (s *Shard) GetLeader() quorum.NodeID           { return s.replica.GetLeader() }
+func (s *Shard) GetAppliedIndex() uint64            { return s.replica.GetLog().GetAppliedIndex() }
+func (s *Shard) GetPolicy() *shardpolicy.Policy     { return s.replica.GetPolicy() }
+func (s *Shard) ListMembers() []quorum.NodeID       { return s.replica.ListMembers() }
+func (s *Shard) CanChangeTable() bool               { return s.replica.CanChangeTable() }
+func (s *Shard) LacksFastQuorum() bool              { return s.replica.LacksFastQuorum() }
+func (s *Shard) HasData() bool                      { return s.replica.HasData() }
+func (s *Shard) HasCapacity() bool                  { return s.replica.GetPolicy().HasCapacity }
+func (s *Shard) HasCommittedInTerm() bool           { return s.replica.HasCommittedInTerm() }
+func (s *Shard) HasDeferredReplies() bool           { return s.replica.HasDeferredReplies() }
+func (s *Shard) HasRequestedChange() bool           { return s.replica.HasRequestedChange() }
+func (s *Shard) HasShutdownIntent() bool            { return s.replica.HasShutdownIntent() }
+func (s *Shard) GetTrustWitnesses() []quorum.NodeID { return s.replica.GetTrustWitnesses() }
+func (s *Shard) HasShutdownRecord() bool            { return s.replica.HasShutdownRecord() }
+func (s *Shard) HasSuccessor() bool                 { return s.replica.HasSuccessor() }
+func (s *Shard) IsAwaitingData() bool               { return s.replica.IsAwaitingData() }
+func (s *Shard) IsChanging() bool                   { return s.replica.IsChanging() }
+func (s *Shard) IsHalted() bool                     { return s.replica.IsHalted() }
+func (s *Shard) IsLeader() bool                     { return s.replica.IsLeader() }
+func (s *Shard) IsLoading() bool                    { return s.replica.IsLoading() }
+func (s *Shard) IsReady(node quorum.NodeID) bool    { return s.replica.IsReady(node) }
+func (s *Shard) IsRecovering() bool                 { return s.replica.IsRecovering() }
+func (s *Shard) WasHandedOver() bool                { return s.replica.WasHandedOver() }
 func (s *Shard) GetTable() (table quorum.Table, manual bool, age time.Duration) {
 	return s.replica.GetTable()
 }

@@ -20,6 +20,7 @@ import (
 
 	"bunting.example/wqkv/internal/base/protocol"
 	"bunting.example/wqkv/internal/core/engine"
+	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/core/replica"
 	"bunting.example/wqkv/internal/daemon/storage"
 	"bunting.example/wqkv/internal/network/nodedeadline"
@@ -160,32 +161,38 @@ func (n *Node) fenceHosts(isRebootConfirmed bool) (refusal error) {
 	return refusal
 }
 
+// TrustWitnesses has the witnesses of each shutdown record or intent that limits the trust in a disk.
+type TrustWitnesses map[quorum.ShardID][]quorum.NodeID
+
 // TrustDisk declares that the disks of the nodes that receive id were not rolled back.
 // hasNoImages declares that no image of this disk from after its last shutdown, and no original of it, will be started.
 // Without that, the shutdown records and intents stay, and from protocol version 6 an unverified disk refuses FenceAllHosts.
-func (n *Node) TrustDisk(ctx context.Context, id replica.TrustID, fencing Fencing, hasNoImages bool) (keepsShutdownRecords bool, err error) {
+func (n *Node) TrustDisk(ctx context.Context, id replica.TrustID, fencing Fencing, hasNoImages bool) (witnesses TrustWitnesses, err error) {
 	isVerified, err := queryLoop(ctx, n, func(e *engine.Engine) (bool, error) { return e.IsDiskVerified(), nodedeadline.CheckDeadline(ctx) })
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	if !isVerified {
 		// A reboot ends a flush marker, but not a shutdown record. The original may have chosen any witnesses since the copy was
 		// taken, so only a trusted quorum without this disk is certain to include one of them.
 		if fencing == FenceAllHosts && !hasNoImages && n.GetRequiredVersion() >= protocol.Version6 {
-			return false, ErrPossibleOriginal
+			return nil, ErrPossibleOriginal
 		}
 		if err := n.fenceHosts(fencing != FenceNoHost); err != nil && fencing != FenceAllHosts {
-			return false, err
+			return nil, err
 		}
 	}
-	return queryLoop(ctx, n, func(e *engine.Engine) (bool, error) {
+	return queryLoop(ctx, n, func(e *engine.Engine) (TrustWitnesses, error) {
 		if err := nodedeadline.CheckDeadline(ctx); err != nil {
-			return false, err
+			return nil, err
 		}
 		if hasNoImages {
 			e.DiscardShutdownRecords()
 		}
 		e.TrustDisk(id)
-		return !hasNoImages && e.HasLimitedTrust(), nil
+		if hasNoImages {
+			return nil, nil
+		}
+		return e.ListTrustWitnesses(), nil
 	})
 }

@@ -52,7 +52,7 @@ func (s *server) GrantTrust(ctx context.Context, request *connect.Request[wqkvv1
 	} else if message.Rebooted {
 		fencing = node.FenceSameMachine
 	}
-	keepsShutdownRecords, err := s.node.TrustDisk(ctx, replica.TrustID(message.TrustId), fencing, message.NoImages)
+	witnessesByShard, err := s.node.TrustDisk(ctx, replica.TrustID(message.TrustId), fencing, message.NoImages)
 	switch {
 	case errors.Is(err, node.ErrUnfencedHost):
 		return nil, newError(connect.CodeFailedPrecondition, "%w; reboot or power off the earlier machine of this and every other cloned or moved node, then pass --fenced %s", err, s.config.Name)
@@ -66,8 +66,12 @@ func (s *server) GrantTrust(ctx context.Context, request *connect.Request[wqkvv1
 	}
 	s.config.Logger.Warn("an operator declared the disk current", "trust_id", message.TrustId, "no_images", message.NoImages)
 	response := &wqkvv1.TrustDisksResponse{Nodes: []string{s.config.Name}}
-	if keepsShutdownRecords {
-		response.RecordedNodes = response.Nodes
+	for shard, witnesses := range witnessesByShard {
+		limit := &wqkvv1.TrustLimit{Shard: uint32(shard)}
+		for _, witness := range witnesses {
+			limit.Witnesses = append(limit.Witnesses, s.getNodeName(witness))
+		}
+		response.RecordedNodes, response.TrustLimits = response.Nodes, append(response.TrustLimits, limit)
 	}
 	return connect.NewResponse(response), nil
 }
@@ -88,8 +92,8 @@ func (s *server) trustAllDisks(ctx context.Context, declaration *wqkvv1.GrantTru
 	nodes := listCurrentNodes(clusterMap)
 	trustID := rand.Uint64() | 1
 	type grantResult struct {
-		status        *wqkvv1.NodeStatus
-		recordedNodes []string
+		status  *wqkvv1.NodeStatus
+		granted *wqkvv1.TrustDisksResponse
 	}
 	results, callErrors := callEach(ctx, nodes, queryTimeout, func(ctx context.Context, target placement.Node) (grantResult, error) {
 		status, err := s.GetNodeStatus(ctx, connect.NewRequest(&wqkvv1.GetNodeStatusRequest{Node: target.Name}))
@@ -109,17 +113,19 @@ func (s *server) trustAllDisks(ctx context.Context, declaration *wqkvv1.GrantTru
 		if err != nil {
 			return grantResult{status: status.Msg}, err
 		}
-		return grantResult{status.Msg, granted.Msg.RecordedNodes}, nil
+		return grantResult{status.Msg, granted.Msg}, nil
 	})
 	response := &wqkvv1.TrustDisksResponse{}
 	var reports []clusterstatus.Report
 	var lostCount uint32
+	limits := map[string][]*wqkvv1.TrustLimit{}
 	for index, target := range nodes {
 		lostCount += results[index].status.GetLostStateCount()
 		reports = append(reports, clusterstatus.Report{Status: results[index].status})
 		if callErrors[index] == nil {
 			response.Nodes = append(response.Nodes, target.Name)
-			response.RecordedNodes = append(response.RecordedNodes, results[index].recordedNodes...)
+			response.RecordedNodes = append(response.RecordedNodes, results[index].granted.RecordedNodes...)
+			limits[target.Name] = results[index].granted.TrustLimits
 			continue
 		}
 		response.UnconfirmedNodes = append(response.UnconfirmedNodes, target.Name)
@@ -127,8 +133,15 @@ func (s *server) trustAllDisks(ctx context.Context, declaration *wqkvv1.GrantTru
 			response.Refusals = append(response.Refusals, refusal)
 		}
 	}
-	releasedCount, waitingCount := clusterstatus.Merge(clusterMap, reports).CountShardsByTrust(response.Nodes)
+	view := clusterstatus.Merge(clusterMap, reports)
+	releasedCount, waitingCount := view.CountShardsByTrust(response.Nodes, limits)
 	if releasedCount == 0 && waitingCount > 0 && len(response.Refusals) == 0 {
+		if limitedCount, _ := view.CountShardsByTrust(response.Nodes, nil); limitedCount > 0 {
+			return nil, newError(connect.CodeFailedPrecondition,
+				"%s stopped beside dead nodes, and %d shards keep waiting for the nodes that were running then; start more of the nodes that did not answer (%s), then repeat the command. "+
+					"If those cannot return, delete the original of every copied disk and every image and snapshot taken since a node stopped, then add --no-images",
+				strings.Join(response.RecordedNodes, ", "), limitedCount, strings.Join(response.UnconfirmedNodes, ", "))
+		}
 		if lostCount > 0 {
 			return nil, newError(connect.CodeFailedPrecondition,
 				"%d of %d nodes answered, but %d of their replicas have lost state, and do not count; the rest are a write quorum of none of the %d shards that do not serve. "+
