@@ -349,6 +349,8 @@ Bugs:
 - [k500-export-of-many-shards](k500-export-of-many-shards.md): K500. An export took a round trip for each shard.
 - [k522-resend-repeats-unmatched-credit](k522-resend-repeats-unmatched-credit.md): K522. After the restore of unmatched transfers, a resend credited the payee again.
 - [k524-refused-restore-blames-wrong-clock](k524-refused-restore-blames-wrong-clock.md): K524. A refused restore blamed the wrong clock.
+- [k525-restore-names-no-uncapturable-hold](k525-restore-names-no-uncapturable-hold.md): K525. A restore did not say which holds it had made uncapturable.
+- [k526-restore-trusts-history-that-starts-late](k526-restore-trusts-history-that-starts-late.md): K526. A restore trusted a history that began after the credit.
 - [k520-salvage-horizon-before-its-writes](k520-salvage-horizon-before-its-writes.md): K520. After a salvage that missed a shard, a resent transfer was credited twice.
 
 ## Import

@@ -15,3 +15,6 @@
 **Cost.** None. A new node that itself needs seconds to save its first map can still cause the backoff.
 
 **Test:** `TestAdmissionDoesNotWaitForPushToSilentMember`.
+
+**The test failed by chance,** in 3 of 288 runs under load. It stopped the node that the call replaces, which gets no push, so only the new node's refusal failed the push, and that raced with its admission.
+Stopping n4 moved the failure to `AddNodes`, which takes that node's replica of the system shard. The guess that the node had already read the map from that shard was wrong. With n3 stopped, 960 runs passed.

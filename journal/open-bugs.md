@@ -33,6 +33,8 @@ The fix of each ends the case that was found. These cases are outside it, and ha
 | [K452](k530-trusted-early-copy.md#review-of-the-shutdown-intents) | `trust-disks` exits with 0 although no shard serves, and only prints the cause (K532) | The trusted nodes lack the witnesses of a shutdown record or intent |
 | [K453](k453-one-slow-machine-dates-restore.md) | A backup or restore gets a wrong date | Nodes are down, and both the command's machine and most nodes that answer have a wrong clock |
 | [K454](k454-isolated-minority-dates-changes.md) | A change is dated in a closed period | A process has never reached most nodes, and those that answer have wrong clocks |
+| [K526](k526-restore-trusts-history-that-starts-late.md) | A resent `Capture` credits twice | A salvage took a replica of the payer that lags by more than the payee's history retention. Only read in the code |
+| [K522](k522-resend-repeats-unmatched-credit.md) | The refusal of a new write names the wrong cause | It is within 10 minutes of a restored backup with unmatched transfers |
 | [K523](k523-fast-clock-dates-start-of-history.md) | `retained_since` stays in the future | A shard gets the setting later, while nodes are down and its leader's clock is fast. Only read in the code |
 | [K71](k71-update-starvation.md) | A fast `Update` gets `update_too_slow`, and is not applied | Its process is paused for over 900 ms inside the function, while others change the key |
 | [K344](k344-leader-behind-mtu-black-hole.md) | Large writes fail | Only connections to the node's port drop large packets, and they pass 2 KiB |

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 
 	wqkvv1 "bunting.example/wqkv/api/wqkv/v1"
 	"bunting.example/wqkv/internal/core/placement"
+	"bunting.example/wqkv/internal/core/quorum"
 	"bunting.example/wqkv/internal/router"
 )
 
@@ -70,15 +72,23 @@ func TestAdmissionDoesNotWaitForPushToSilentMember(t *testing.T) {
 				config.Logger = slog.New(slog.NewTextHandler(io.Discard, &slog.HandlerOptions{ReplaceAttr: blockWarning}))
 			})
 			initCluster(t, nodes[:5])
-			nodes[4].stop()
+			// The push goes to the members of the system shard in the new map. n6 takes the replica of n4 or n5, so n3 is among them.
+			nodes[2].stop()
 			isArmed.Store(true)
 			callError := make(chan error, 1)
 			go func() { callError <- callMethod(t.Context(), nodes[0], nodes[5].address) }()
 			waitUntil(t, "the new node has the map during the push", func() bool {
+				if len(callError) > 0 {
+					t.Fatalf("the call ended with the error %v, expected a failed push first", <-callError)
+				}
 				return isBlocked.Load() && getNodeInfo(t, nodes[5]).Initialized
 			})
 			unblockPush()
 			requireNoError(t, <-callError)
+			clusterMap := loadMapFrom(t, nodes[0])
+			if members := clusterMap.Shards[quorum.SystemShard].Members; !slices.Contains(members, clusterMap.FindNodeByName("n3").ID) {
+				t.Errorf("the system shard has the members %v, expected the silent node n3 among them", members)
+			}
 		})
 	}
 }
