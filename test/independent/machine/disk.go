@@ -37,6 +37,8 @@ type disk struct {
 	flushed Image
 	// ignoresFlushes breaks the store's assumption about disks, to show that a check can fail.
 	ignoresFlushes bool
+	// isPowerCut fails every flush, which the image of the power loss would lack.
+	isPowerCut bool
 }
 
 func newDisk(image Image) *disk {
@@ -74,12 +76,20 @@ func (d *disk) writeBytes(data []byte, offset int64) {
 	}
 }
 
-func (d *disk) flushCache() {
+// flushCache reports whether the flush succeeded.
+func (d *disk) flushCache() bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if !d.ignoresFlushes {
+	if !d.ignoresFlushes && !d.isPowerCut {
 		clear(d.flushed)
 	}
+	return !d.isPowerCut
+}
+
+func (d *disk) cutPower() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isPowerCut = true
 }
 
 // buildCrashImage returns what a power loss at this instant leaves, if each unflushed sector survives with survivalProbability.

@@ -66,6 +66,8 @@ func (f *diskFile) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno {
 		return syscall.EIO
 	}
 	time.Sleep(rand.N(maxFlushDuration))
-	attached.flushCache()
+	if !attached.flushCache() {
+		return syscall.EIO
+	}
 	return fs.OK
 }

@@ -30,3 +30,16 @@ func TestCrashImageKeepsFlushedSectorsAndTearsOthers(t *testing.T) {
 		}
 	}
 }
+
+// K533: a thread that SIGSTOP had not yet reached could announce a flush that the image lacked.
+func TestFlushFailsAfterPowerCut(t *testing.T) {
+	machine := &Machine{file: &diskFile{}}
+	machine.file.disk.Store(newDisk(Image{}))
+	if errno := machine.file.Fsync(t.Context(), nil, 0); errno != 0 {
+		t.Fatalf("a flush before the cut returned %v", errno)
+	}
+	machine.CutPower(rand.New(rand.NewPCG(1, 1)))
+	if errno := machine.file.Fsync(t.Context(), nil, 0); errno == 0 {
+		t.Error("a flush after the cut succeeded, expected an error")
+	}
+}

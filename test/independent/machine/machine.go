@@ -124,10 +124,11 @@ func (m *Machine) IgnoreFlushes() {
 }
 
 // CutPower sets Image to what the disk has now: the flushed writes, and none, some or most of the sectors of the others.
-// The caller must have sent SIGSTOP or SIGKILL to the machine's programs, so that none sees a later flush succeed.
+// The caller must have sent SIGSTOP or SIGKILL to the machine's programs, whose threads can still run for a moment. So later flushes fail.
 // It must then end them, and call PowerOff.
 func (m *Machine) CutPower(random *rand.Rand) (lostSectorCount int) {
 	if m.file != nil {
+		m.file.disk.Load().cutPower()
 		m.Image, lostSectorCount = m.file.disk.Load().buildCrashImage(random, []float64{0, 0.5, 0.9}[random.IntN(3)])
 	}
 	return lostSectorCount
