@@ -129,6 +129,7 @@ Bugs:
 - [k16-planned-reboot](k16-planned-reboot.md): K16. How a shutdown record lets a planned reboot serve beside dead voters.
 - [k452-reboot-does-not-fence](k452-reboot-does-not-fence.md): K452. A reboot no longer fenced the earlier machine of a moved disk.
 - [K530](k530-trusted-early-copy.md): A trusted copy from before its original's shutdown intent lost writes.
+- [k532-trust-without-witnesses](k532-trust-without-witnesses.md): K532. `trust-disks` succeeded although no shard could serve.
 - [K63](k63-false-disk-rollback.md): A restarted node reported a rollback of an intact disk.
 - [K74](k74-short-recovery-timeout.md): A recovery timeout below 400 ms never ended.
 - [K121](k121-damaged-copies.md): `clear-lost-state` accepted copies that the nodes knew to be damaged.
@@ -619,6 +620,7 @@ Bugs:
 - [k426-feed-stopped-before-its-cursor](k426-feed-stopped-before-its-cursor.md): K426. The independent check stops a feed between a change and its cursor.
 - [tail-bound-after-an-outage](tail-bound-after-an-outage.md): Why seed 318643 exceeded the oracle's bound on tails.
 - [limit-cases](limit-cases.md): Measuring the limits with many clients.
+- [k533-flush-after-power-cut](k533-flush-after-power-cut.md): K533. A test's disk let flushes succeed after its power was cut.
 
 ## Independent checks and reviews
 

@@ -16,6 +16,7 @@ In the first, every client was connected to every node, and operations failed at
 
 - No million simulator seeds have run on one core.
 - The independent checker covers no TLS, and no salvage under load. Its power losses and wrong clocks run only on request, and its long tests skip without `-replicas`.
+- A shard twice stayed without a leader in the test of power losses. The probable cause was [in the test](k533-flush-after-power-cut.md), which is unproven (K533).
 - The simulator's overload test has no margin on its pinned seed.
 - Since a payment waits 3 s for its votes, few seeds reach a timeout with a `Prepare` in flight. `TestLedgerSeeds` therefore runs further seeds until one `Inquire` has succeeded.
 - The simulator runs no AIO read, and its model of outcomes shares the product's code of apply.
@@ -30,7 +31,6 @@ The fix of each ends the case that was found. These cases are outside it, and ha
 | [K307](k307-resend-after-drop-file.md#the-restore-command-of-cc1d362a) | A resend applies twice | After a restore by the command of `cc1d362a`: a leader ran that release, or the retention is below 40 minutes and a clock was ahead by over a quarter of it |
 | [K448](k448-two-recoveries-in-reduced-table.md), [K464](k464-join-changed-rule-c.md) | A write is hidden | A node still runs `cc1d362a` |
 | [K530](k530-trusted-early-copy.md#what-remains) | A trusted copy loses writes | It is from before the raise to version 6, and has not learned of the raise when the command arrives |
-| [K452](k530-trusted-early-copy.md#review-of-the-shutdown-intents) | `trust-disks` exits with 0 although no shard serves, and only prints the cause (K532) | The trusted nodes lack the witnesses of a shutdown record or intent |
 | [K453](k453-one-slow-machine-dates-restore.md) | A backup or restore gets a wrong date | Nodes are down, and both the command's machine and most nodes that answer have a wrong clock |
 | [K454](k454-isolated-minority-dates-changes.md) | A change is dated in a closed period | A process has never reached most nodes, and those that answer have wrong clocks |
 | [K526](k526-restore-trusts-history-that-starts-late.md) | A resent `Capture` credits twice | A salvage took a replica of the payer that lags by more than the payee's history retention. Only read in the code |
