@@ -352,6 +352,7 @@ Bugs:
 - [k524-refused-restore-blames-wrong-clock](k524-refused-restore-blames-wrong-clock.md): K524. A refused restore blamed the wrong clock.
 - [k525-restore-names-no-uncapturable-hold](k525-restore-names-no-uncapturable-hold.md): K525. A restore did not say which holds it had made uncapturable.
 - [k526-restore-trusts-history-that-starts-late](k526-restore-trusts-history-that-starts-late.md): K526. A restore trusted a history that began after the credit.
+- [k534-lease-starts-late](k534-lease-starts-late.md): K534. The lease of an abandoned backup starts late (open).
 - [k520-salvage-horizon-before-its-writes](k520-salvage-horizon-before-its-writes.md): K520. After a salvage that missed a shard, a resent transfer was credited twice.
 
 ## Import
